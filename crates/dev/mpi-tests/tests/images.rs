@@ -193,6 +193,7 @@ fn replaced_executable_is_not_restored_into() -> Result<()> {
 fn run_with_short_timeout(variant: &str) -> Result<JobResult> {
     let mut program = compile_variant(Mpi::OpenMpi4, variant)?;
     program.options.push(("--failure-timeout", "200ms".into()));
+    program.options.push(("--unrecoverable-timeout", "15s".into()));
     program.create_job()?.run(TIMEOUT)
 }
 

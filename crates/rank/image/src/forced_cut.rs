@@ -3,6 +3,7 @@
 //! The interrupted code is in the same situation as any other thread at a cut. A thread of the runtime
 //! would instead make libc take its locks in every program, and need a higher thread level of MPI.
 
+use std::arch::asm;
 use std::ffi::c_void;
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::Relaxed;
@@ -55,6 +56,27 @@ pub(crate) fn refresh_handler() {
     }
 }
 
+/// The kernel starts a handler in the default floating-point mode, but the library's pending reductions
+/// must round as the program has set. Exceptions stay masked. The handler's return undoes this.
+///
+/// # Safety
+/// `context` is that of the running signal handler.
+unsafe fn load_interrupted_rounding(context: *mut c_void) {
+    const X87_EXCEPTION_MASKS: u16 = 0x3f;
+    const SSE_EXCEPTION_MASKS: u32 = 0x1f80;
+    // SAFETY: the kernel has saved valid control words in the context.
+    unsafe {
+        let registers = &*(*context.cast::<libc::ucontext_t>()).uc_mcontext.fpregs;
+        let control_word = registers.cwd | X87_EXCEPTION_MASKS;
+        let mxcsr = registers.mxcsr | SSE_EXCEPTION_MASKS;
+        asm!(
+            "fldcw [{0}]", "ldmxcsr [{1}]",
+            in(reg) &raw const control_word, in(reg) &raw const mxcsr,
+            options(nostack, readonly),
+        );
+    }
+}
+
 /// Runs outside a critical section. `context` is that of the signal handler. The supervisor repeats
 /// a signal that has interrupted code in which no cut can fall.
 pub(crate) fn serve_forced_cut(context: *mut c_void) {
@@ -71,6 +93,8 @@ pub(crate) fn serve_forced_cut(context: *mut c_void) {
         replace_signal_mask(
             faults.iter().fold(u64::MAX, |mask, signal| mask & !(1 << (signal - 1))),
         );
+        // SAFETY: `context` is that of the handler.
+        unsafe { load_interrupted_rounding(context) };
         run_on_runtime_stack(CUT_STACK_BYTES, || layer.serve_forced_cut());
         replace_signal_mask(u64::MAX);
     }

@@ -258,10 +258,9 @@ fn finish_wait(state: &mut State, call: Call, handle: Handle, pattern: Pattern) 
 /// A program that relies on that deadlocks here, until the supervisor releases the guards.
 fn test_releasable_guard(state: &mut State, call: Call, handle: Handle) -> Outcome<bool> {
     let is_complete = test_wait(state, call, handle, Pattern::Barrier)?;
+    let is_released = guard::is_released(state, handle);
     let (shared, arrivals) = (get_late_cut_state(), &mut state.communicators[handle].arrivals);
-    if shared.are_guards_released.load(Relaxed)
-        && let Some(request) = arrivals.request.take()
-    {
+    if is_released && let Some(request) = arrivals.request.take() {
         arrivals.reap_abandoned_requests();
         arrivals.abandoned_requests.push_back(request);
         return Ok(true);

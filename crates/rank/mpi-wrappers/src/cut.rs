@@ -7,6 +7,7 @@ use std::time::Duration;
 use respare_image::{
     MpiLayer, decline_requested_cut, get_late_cut_state, is_cut_requested, take_requested_cut,
 };
+use respare_rank_ipc::LateCutState;
 
 use crate::abi::{self, RealHandle, Status};
 use crate::negotiation::{Action, Activity, CutPlan, Decision, Message, Obstacle, Tally};
@@ -55,7 +56,7 @@ pub(crate) struct Control {
     send_limit: usize,
     /// Keeps other threads out of MPI from `quiesce` to `resume`.
     quiescence: Option<StateGuard>,
-    obstacle: Option<Obstacle>,
+    obstacle: Option<&'static str>,
     /// Whether the ranks have agreed on the communicators of a cut that has not ended.
     pub is_cut_agreed: bool,
 }
@@ -120,17 +121,15 @@ impl Control {
 
     /// Adds `values` over all ranks.
     pub fn sum_over_ranks<const N: usize>(&self, mut values: [u64; N]) -> [u64; N] {
-        let (datatype, sum) = (Predefined::Unsigned64.get_real(), Predefined::Sum.get_real());
-        require_real!(
-            Allreduce,
-            abi::get_in_place(),
-            &mut values,
-            N,
-            datatype,
-            sum,
-            self.communicator
-        );
+        self.sum_in_place(&mut values);
         values
+    }
+
+    /// Replaces `values` by their sums over all ranks.
+    pub fn sum_in_place(&self, values: &mut [u64]) {
+        let (datatype, sum) = (Predefined::Unsigned64.get_real(), Predefined::Sum.get_real());
+        let (source, target, count) = (abi::get_in_place(), values.as_mut_ptr(), values.len());
+        require_real!(Allreduce, source, target, count, datatype, sum, self.communicator);
     }
 
     /// Discards messages until no rank has sent one that is not received.
@@ -189,17 +188,24 @@ fn take_part_in_cut(state: &mut StateGuard, is_at_collective: bool) -> bool {
         return false;
     }
     let _wait = respare_image::enter_runtime_wait();
-    let mut backoff = Backoff::default();
+    let (mut backoff, is_held) = (Backoff::default(), &get_late_cut_state().is_held);
+    // Another thread can be held before its collective.
+    let was_held = is_held.load(Relaxed);
     let must_hold = loop {
         let action = advance_negotiation(state, is_at_collective);
         pending_collective::suspend_uncounted_calls(state);
         match action {
             Action::Continue => break false,
             Action::Hold => break true,
-            Action::Freeze => backoff.spin(),
+            Action::Freeze => {
+                is_held.store(true, Relaxed);
+                backoff.spin();
+            }
             Action::Finish(Decision::Cut(plan)) => {
-                prepare_cut(state, plan);
-                take_requested_cut(crate::replay::count_uncounted_steps(state));
+                match prepare_cut(state, plan) {
+                    Ok(()) => take_requested_cut(crate::replay::count_uncounted_steps(state)),
+                    Err(obstacle) => decline_requested_cut(obstacle),
+                }
                 break false;
             }
             Action::Finish(Decision::Decline(obstacle)) => {
@@ -208,16 +214,24 @@ fn take_part_in_cut(state: &mut StateGuard, is_at_collective: bool) -> bool {
             }
         }
     };
+    // A restored rank has a new control block.
+    let is_held = if is_at_collective { must_hold } else { was_held && is_cut_requested() };
+    get_late_cut_state().is_held.store(is_held, Relaxed);
     pending_collective::activate_offered_calls(state);
     must_hold
 }
 
-fn prepare_cut(state: &mut State, plan: CutPlan) {
+/// Fails on all ranks or on none, before it has changed anything.
+fn prepare_cut(state: &mut State, plan: CutPlan) -> Result<(), &'static str> {
+    if plan.needs_drain && !drain::has_memory_for_drain(state) {
+        return Err(LateCutState::DRAIN_OBSTACLE);
+    }
     retirement::apply_retention(state, plan.retention);
     state.control.is_cut_agreed = true;
     if plan.needs_drain {
         drain::drain(state);
     }
+    Ok(())
 }
 
 fn describe_obstacle(obstacle: Obstacle) -> &'static str {
@@ -294,6 +308,10 @@ impl MpiLayer for Layer {
         if state.control.active_collective_count > request::count_active_collectives(&state) {
             return;
         }
+        // The library would call the operation on top of the interrupted code, which can be in `malloc`.
+        if request::can_call_user_operation(&state) {
+            return;
+        }
         let (deadline, mut backoff) =
             (clock::read_clock() + FORCED_CUT_TIMEOUT, Backoff::default());
         let _wait = respare_image::enter_runtime_wait();
@@ -332,17 +350,18 @@ impl MpiLayer for Layer {
         let checksums = [&parts[..4], &parts[4..], &parts[..4]].map(|parts| {
             parts.iter().rev().fold(0_u128, |sum, &part| (sum << 32).wrapping_add(part.into()))
         });
-        match (Tally { checksums, outstanding_count: outstanding_count as i64 }).find_plan() {
-            _ if blocked_count != 0 => state.control.obstacle = Some(Obstacle::Busy),
-            None => state.control.obstacle = Some(Obstacle::Mismatch),
-            Some(plan) => prepare_cut(&mut state, plan),
-        }
+        let tally = Tally { checksums, outstanding_count: outstanding_count as i64 };
+        state.control.obstacle = match tally.find_plan() {
+            _ if blocked_count != 0 => Some(describe_obstacle(Obstacle::Busy)),
+            None => Some(describe_obstacle(Obstacle::Mismatch)),
+            Some(plan) => prepare_cut(&mut state, plan).err(),
+        };
         lock_state().control.quiescence = Some(state);
     }
 
     fn save_state(&self) -> Result<(), String> {
         let mut state = lock_state();
-        state.control.obstacle.take().map(describe_obstacle).map_or(Ok(()), Err)?;
+        state.control.obstacle.take().map_or(Ok(()), Err)?;
         clock::save_clock();
         recreation::capture_objects(&mut state);
         EXTENSIONS.iter().try_for_each(|extension| extension.save_state(&mut state))

@@ -3,6 +3,10 @@
 //! No rank sends during a drain, so one sum over all ranks of the messages sent, less those
 //! received, tells when it is complete.
 
+use std::sync::atomic::Ordering::Relaxed;
+
+use memmap2::MmapMut;
+use respare_image::get_late_cut_state;
 use serde::{Deserialize, Serialize};
 
 use crate::abi::{self, ANY_TAG, Handle, Status};
@@ -12,8 +16,13 @@ use crate::handle_table::Entry;
 use crate::point_to_point::{self, Mode, NOTICE_TAG};
 use crate::probe::{self, BufferedMessage};
 use crate::request::{self, Operation, Phase, Request};
-use crate::require_real;
 use crate::state::State;
+use crate::{datatype, require_real};
+
+/// A rank buffers this much without a check of its memory.
+const UNCHECKED_BYTES: u64 = 16 << 20;
+/// A buffered byte needs memory in the heap and in two snapshots, and as much again as a margin.
+const MEMORY_FACTOR: u64 = 4;
 
 /// A drain completes a synchronous send that the receiving program has not matched. A notice tells
 /// the receiver which message that is, so that it can acknowledge the real match.
@@ -37,6 +46,66 @@ fn count_messages(state: &State, is_included: impl Fn(&Entry<Communicator>) -> b
 pub fn count_outstanding(state: &State) -> i64 {
     let message_count = count_messages(state, |entry| entry.reference_count > 0);
     message_count + request::count_active_requests(state) as i64
+}
+
+pub fn count_bytes(state: &State, count: i64, datatype: Handle) -> i64 {
+    datatype::find_size(state, datatype).unwrap_or(0).saturating_mul(count)
+}
+
+/// Returns the world rank of the receiver, and the size, of each incomplete send.
+fn list_pending_sends(state: &State) -> Vec<(usize, u64)> {
+    let sends = state.requests.table.iter().filter_map(|(_, request)| {
+        let Operation::Send(send) = &request.operation else { return None };
+        let receiver = state.communicators[send.communicator].get_peers()[send.peer as usize];
+        let byte_count = match send.copy.len() {
+            0 => count_bytes(state, send.count, send.datatype) as u64,
+            length => length as u64,
+        };
+        Some((receiver as usize, byte_count))
+    });
+    sends.collect()
+}
+
+fn sum_posted_bytes(state: &State) -> u64 {
+    let sizes = state.requests.table.iter().map(|(_, request)| match request.operation {
+        Operation::Receive { transfer, .. } => {
+            count_bytes(state, transfer.count, transfer.datatype)
+        }
+        _ => 0,
+    });
+    sizes.fold(0, i64::saturating_add) as u64
+}
+
+/// Returns whether every rank has memory for the messages that a drain would buffer. It is collective.
+///
+/// The senders state the sizes, since a receiver learns them only by matching, which cannot be undone.
+/// A posted receive may be for a later message, so a drain can exceed the estimate by its size.
+pub fn has_memory_for_drain(state: &State) -> bool {
+    let (control, sends) = (&state.control, list_pending_sends(state));
+    // Buffering lets the senders continue, so the messages of several cuts can accumulate.
+    let messages = state.communicators.iter().flat_map(|(_, entry)| &entry.buffered_messages);
+    let buffered_bytes: u64 = messages.map(|message| message.data.len() as u64).sum();
+    let sent_bytes: u64 = sends.iter().map(|(_, byte_count)| byte_count).sum();
+    if control.sum_over_ranks([sent_bytes + buffered_bytes])[0] <= UNCHECKED_BYTES {
+        return true;
+    }
+    let mut pending_bytes = vec![0; control.rank_count as usize];
+    sends.into_iter().for_each(|(receiver, byte_count)| pending_bytes[receiver] += byte_count);
+    control.sum_in_place(&mut pending_bytes);
+    let new_bytes = pending_bytes[control.rank as usize].saturating_sub(sum_posted_bytes(state));
+    let is_checked = new_bytes > 0 && new_bytes + buffered_bytes > UNCHECKED_BYTES;
+    let [receiver_count] = control.sum_over_ranks([is_checked.into()]);
+    let is_short = is_checked && !can_buffer(new_bytes + buffered_bytes, receiver_count);
+    receiver_count == 0 || control.sum_over_ranks([is_short.into()]) == [0]
+}
+
+/// All of the job's `receiver_count` ranks that buffer much can be on this node.
+fn can_buffer(byte_count: u64, receiver_count: u64) -> bool {
+    let (shared, required_bytes) = (get_late_cut_state(), byte_count.saturating_mul(MEMORY_FACTOR));
+    let share_count = receiver_count.min(shared.local_rank_count.load(Relaxed));
+    // The mapping tests `RLIMIT_DATA` and `RLIMIT_AS`.
+    required_bytes.saturating_mul(share_count) <= shared.available_bytes.load(Relaxed)
+        && MmapMut::map_anon(required_bytes as usize).is_ok()
 }
 
 /// Receives the messages that no posted receive matches. Returns their communicators and statuses.

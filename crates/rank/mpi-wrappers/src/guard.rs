@@ -2,7 +2,7 @@
 //! [`respare_rank_ipc::LateCutState`]. All members of a communicator decide alike.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use respare_image::get_late_cut_state;
 use respare_rank_ipc::{CollectiveId, GUARD_COUNT};
@@ -99,7 +99,16 @@ pub(crate) fn identify_collective(state: &State, handle: Handle) -> CollectiveId
 pub(crate) fn report_blocking(state: &mut State, handle: Handle, is_blocking: bool) {
     state.communicators[handle].is_blocking = is_blocking;
     let collective = is_blocking.then(|| identify_collective(state, handle));
-    get_late_cut_state().blocking_collective.store(collective);
+    let shared = get_late_cut_state();
+    shared.blocking_collective.store(collective);
+    collective.inspect(|&collective| shared.entered_collectives.insert(collective));
+}
+
+/// Returns whether the rank may leave the guard of the next collective of `handle` before all members have arrived.
+pub(crate) fn is_released(state: &State, handle: Handle) -> bool {
+    let (shared, latest) = (get_late_cut_state(), identify_collective(state, handle));
+    shared.are_guards_released.load(Acquire)
+        && shared.pinned_collectives.find_count(latest.communicator_id) != Some(latest.count + 1)
 }
 
 /// Follows progress on `sequence`. The rank may make no further call that would report it.

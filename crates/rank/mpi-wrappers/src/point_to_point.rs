@@ -10,8 +10,9 @@ use crate::call_real;
 use crate::communicator::{self, INTERNAL};
 use crate::completion::{wait_for_matching, wait_for_request};
 use crate::cut::enter_communication;
+use crate::drain::count_bytes;
 use crate::function::{Error, Function, Outcome};
-use crate::handle_table::VIRTUAL_HANDLES;
+use crate::handle_table::{VIRTUAL_HANDLES, is_virtual};
 use crate::packing::{self, PackedLayout};
 use crate::predefined::Predefined;
 use crate::probe;
@@ -245,7 +246,17 @@ fn start_send(
         Err(real) => {
             state.retain(Kind::Communicator, communicator);
             let (is_buffered, copy) = (mode == Mode::Buffered, Box::default());
+            // The application can free a derived datatype before the send completes.
+            let (count, datatype) = match is_virtual(transfer.datatype) {
+                true => (
+                    count_bytes(state, transfer.count, transfer.datatype),
+                    Predefined::Byte.get_handle(),
+                ),
+                false => (transfer.count, transfer.datatype),
+            };
             let send = Send {
+                count,
+                datatype,
                 communicator,
                 peer,
                 tag,

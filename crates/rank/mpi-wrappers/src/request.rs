@@ -7,7 +7,7 @@ use crate::call::RecordedCall;
 use crate::communicator::{self, Duplication};
 use crate::function::{Error, Outcome};
 use crate::generalized::Callbacks;
-use crate::handle_table::Table;
+use crate::handle_table::{Table, is_virtual};
 use crate::point_to_point::{self, Mode, Transfer};
 use crate::state::State;
 use crate::{call_real, require_real};
@@ -57,6 +57,9 @@ pub(crate) struct Send {
     /// A drain may have matched the message, so the receiver confirms the real match.
     pub needs_acknowledgement: bool,
     pub is_buffered: bool,
+    /// The size of the message, unless it has a `copy`. The datatype is predefined.
+    pub count: i64,
+    pub datatype: Handle,
     pub copy: Box<[u8]>,
 }
 
@@ -323,6 +326,21 @@ pub(crate) fn count_active_collectives(state: &State) -> usize {
     requests
         .filter(|(_, request)| matches!(request.operation, Operation::Collective { .. }))
         .count()
+}
+
+/// Returns whether the progress of an incomplete collective can call an operation of the application.
+pub(crate) fn can_call_user_operation(state: &State) -> bool {
+    state.requests.table.iter().any(|(_, request)| {
+        let Operation::Collective { objects, .. } = &request.operation else { return false };
+        let is_operation =
+            |&(kind, handle): &(Kind, Handle)| kind == Kind::Operation && is_virtual(handle);
+        match request.definition.as_deref() {
+            Some(Definition::Collective { call, .. }) => {
+                call.list_objects().any(|object| is_operation(&object))
+            }
+            _ => objects.iter().any(is_operation),
+        }
+    })
 }
 
 pub(crate) fn create_invalid_request_error() -> Error {

@@ -14,6 +14,8 @@ pub const GUARD_COUNT: usize = 256;
 /// The `si_errno` of a suspension signal with which the supervisor forces a cut.
 pub const FORCED_CUT_MARKER: i32 = 1;
 
+const COLLECTIVE_TABLE_LENGTH: usize = 64;
+
 /// One collective, in a form that is the same on all members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CollectiveId {
@@ -56,6 +58,29 @@ impl SharedCollectiveId {
     }
 }
 
+/// At most one collective per communicator. Communicators that share a slot by chance evict each other.
+#[repr(C)]
+#[derive(Debug)]
+pub struct CollectiveTable([SharedCollectiveId; COLLECTIVE_TABLE_LENGTH]);
+
+impl CollectiveTable {
+    #[inline(always)]
+    fn get_slot(&self, communicator_id: u64) -> &SharedCollectiveId {
+        &self.0[communicator_id as usize % COLLECTIVE_TABLE_LENGTH]
+    }
+
+    #[inline(always)]
+    pub fn insert(&self, collective: CollectiveId) {
+        self.get_slot(collective.communicator_id).store(Some(collective));
+    }
+
+    /// Returns the `count` of the collective of `communicator_id`.
+    pub fn find_count(&self, communicator_id: u64) -> Option<u64> {
+        let collective = self.get_slot(communicator_id).load()?;
+        (collective.communicator_id == communicator_id).then_some(collective.count)
+    }
+}
+
 #[repr(C)]
 #[derive(Debug)]
 pub struct LateCutState {
@@ -65,6 +90,8 @@ pub struct LateCutState {
     pub partial_collective: SharedCollectiveId,
     /// From the rank: the thread that can be forced to serve a cut, or 0.
     pub thread_id: AtomicI32,
+    /// From the rank: the negotiation of the requested cut holds or freezes it.
+    pub is_held: AtomicBool,
     /// The rank sets these three, and the supervisor clears them. An MPI call has served a late cut.
     pub has_served: AtomicBool,
     /// A test or a probe has found nothing.
@@ -80,4 +107,17 @@ pub struct LateCutState {
     /// By guard index: a communicator's collectives are guarded until it has begun this many. The rank
     /// raises them to those of its image and of the other ranks.
     pub guard_limits: [AtomicU64; GUARD_COUNT],
+    /// The collectives in which the library blocks this rank, so that `are_guards_released` does not apply.
+    pub pinned_collectives: CollectiveTable,
+    /// The node's available memory when the epoch was opened, and the number of its ranks.
+    pub available_bytes: AtomicU64,
+    pub local_rank_count: AtomicU64,
+    /// From the rank: the latest blocking collectives that it has entered.
+    pub entered_collectives: CollectiveTable,
+}
+
+impl LateCutState {
+    /// Refuses a cut whose drain does not fit. Unlike other obstacles, this one never ends the job.
+    pub const DRAIN_OBSTACLE: &str =
+        "finds more unreceived messages in flight than their receiver has memory for";
 }

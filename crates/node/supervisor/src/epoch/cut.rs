@@ -40,6 +40,7 @@ impl Worker {
         open.background_fits = background_fits;
         self.count_direct_signals();
         self.checkpoints.open = Some(open);
+        self.publish_available_memory();
         let sample = self.sample_work();
         self.checkpoints.slowdown.record_opening(sample);
         let call = match self.checkpoints.is_holding_first_call

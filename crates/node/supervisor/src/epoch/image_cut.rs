@@ -4,13 +4,15 @@ mod refusals;
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use respare_rank_ipc::{MonotonicTime, NO_LIMIT, SnapshotSize};
+use respare_rank_ipc::{LateCutState, MonotonicTime, NO_LIMIT, SnapshotSize};
+use respare_shard::read_available_memory_bytes;
 use respare_types::{Epoch, Step};
 
 use self::refusals::Refusal;
 pub(super) use self::refusals::Refusals;
 use super::{CutProgress, Phase};
 use crate::generation::Worker;
+use crate::rank::LocalRank;
 
 /// In failure timeouts.
 const LATE_CUT_FACTOR: u32 = 30;
@@ -24,6 +26,19 @@ impl Worker {
         })
     }
 
+    /// Tells the ranks how much memory the drain of their messages can use.
+    pub(super) fn publish_available_memory(&self) {
+        if !self.uses_images() {
+            return;
+        }
+        let available_bytes = read_available_memory_bytes().unwrap_or(0);
+        let available_bytes = available_bytes.min(self.context.config.memory_budget_bytes);
+        for control in self.ranks.iter().filter_map(LocalRank::get_control) {
+            control.late_cut.available_bytes.store(available_bytes, Relaxed);
+            control.late_cut.local_rank_count.store(self.ranks.len() as u64, Relaxed);
+        }
+    }
+
     /// Asks every rank for a cut at any MPI call. They agree on one among themselves.
     pub(super) fn request_cuts(&mut self) {
         self.set_all_limits(NO_LIMIT);
@@ -34,6 +49,7 @@ impl Worker {
         processes.flat_map(|process| process.get_control()).for_each(|control| {
             control.late_cut.is_late.store(false, Relaxed);
             control.late_cut.is_forced.store(false, Relaxed);
+            control.late_cut.is_held.store(false, Relaxed);
             control.late_cut.partial_collective.store(None);
             control.set_cut_requested(true);
         });
@@ -78,7 +94,10 @@ impl Worker {
         let now = self.get_run_time();
         let refusals = self.checkpoints.refusals.get_or_insert_with(|| Refusals::new(now));
         let verdict = refusals.record_refusal(Refusal { obstacle, is_transient, is_forced }, now);
-        if verdict.is_lasting && !self.checkpoints.has_useful_epoch {
+        if verdict.is_lasting
+            && !self.checkpoints.has_useful_epoch
+            && obstacle != LateCutState::DRAIN_OBSTACLE
+        {
             return self.context.emit_misconfiguration(format!("no image can be saved: {reason}"));
         }
         if let Some(age) = verdict.warning_age {
@@ -114,6 +133,7 @@ impl Worker {
     /// no work, and says nothing about the state that the program holds while it computes.
     pub(super) fn record_commit(&mut self, is_requested: bool) {
         self.checkpoints.refusals = None;
+        self.hang.record_commit();
         self.late_cuts.record_commit(self.get_run_time());
         self.checkpoints.has_useful_epoch |= !is_requested || self.checkpoints.has_saved_shard;
     }

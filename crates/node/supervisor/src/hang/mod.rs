@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use procfs::process::Process;
 use respare_types::ranks::{RankFailure, RankFailureKind};
+use serde::{Deserialize, Serialize};
 
 use self::traffic::TrafficMeter;
 use crate::event_loop::TaskResult;
@@ -22,17 +23,68 @@ use crate::restore::RestoreProgress;
 const TIMEOUT_FACTOR: u32 = 15;
 /// `MPI_Init` can take minutes in a large job, or on a busy file system, and shows no progress.
 const INITIALIZATION_FACTOR: u32 = 30;
-/// The job fails at this many hangs in a row.
+/// This hang in a row causes no rollback. The job fails once it has lasted for the unrecoverable timeout.
 const MAX_HANG_COUNT: u8 = 3;
+const MAX_DOUBLING_COUNT: u8 = 2;
+/// An epoch that follows this many timeouts of progress ends a series of hangs.
+const PROGRESS_FACTOR: u32 = 4;
+
+/// What outlasts a generation.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct HangHistory {
+    /// The hangs in a row, up to the latest one.
+    hang_count: u8,
+    /// Of the timeout, which never decreases.
+    doubling_count: u8,
+    /// Since the latest hang. Unsaved progress may only repeat what a rollback has discarded.
+    has_saved_progress: bool,
+}
+
+impl HangHistory {
+    fn count_recent_hangs(self) -> u8 {
+        if self.has_saved_progress { 0 } else { self.hang_count }
+    }
+
+    fn record_hang(self) -> Self {
+        Self {
+            hang_count: self.count_recent_hangs() + 1,
+            doubling_count: MAX_DOUBLING_COUNT.min(self.doubling_count + 1),
+            has_saved_progress: false,
+        }
+    }
+}
+
+/// A wait of all ranks of one or more workers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Hang {
+    history: HangHistory,
+    waiting_time: Duration,
+}
+
+impl Hang {
+    /// A spare knows no earlier hang, and a worker with idle ranks sees no progress.
+    fn merge(self, other: Self) -> Self {
+        let (first, second) = (self.history, other.history);
+        let history = HangHistory {
+            hang_count: first.hang_count.max(second.hang_count),
+            doubling_count: first.doubling_count.max(second.doubling_count),
+            has_saved_progress: first.has_saved_progress || second.has_saved_progress,
+        };
+        Self { history, waiting_time: self.waiting_time.min(other.waiting_time) }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct HangDetector {
-    /// The recent hangs, also of earlier generations.
-    hang_count: u8,
+    history: HangHistory,
     /// The sum of the ranks' progress counts at the latest tick.
     progress_count: u64,
     waiting_time: Duration,
+    /// The `waiting_time` before which no round begins. It is 0 until a hang has caused no rollback.
+    next_round_time: Duration,
     progressing_time: Duration,
+    /// Whether `progressing_time` is enough to end a series of hangs.
+    has_progressed: bool,
     traffic: TrafficMeter,
     round: u32,
     /// Whether a round is in progress, and whether the ranks have waited throughout it.
@@ -41,7 +93,24 @@ pub(crate) struct HangDetector {
 
 impl HangDetector {
     pub fn create_successor(&self) -> Self {
-        Self { hang_count: self.hang_count, ..Self::default() }
+        Self { history: self.history, ..Self::default() }
+    }
+
+    pub fn record_commit(&mut self) {
+        self.history.has_saved_progress |= self.has_progressed;
+    }
+
+    fn record_progress(&mut self, elapsed: Duration, timeout: Duration) {
+        (self.waiting_time, self.next_round_time) = (Duration::ZERO, Duration::ZERO);
+        self.traffic = TrafficMeter::default();
+        self.round_state = self.round_state.map(|_| false);
+        self.progressing_time += elapsed;
+        self.has_progressed |= self.progressing_time > PROGRESS_FACTOR * timeout;
+    }
+
+    fn end_round(&mut self) {
+        self.round += 1;
+        self.round_state = None;
     }
 }
 
@@ -58,19 +127,31 @@ fn has_computing_thread(process: &RankProcess) -> bool {
     states.filter(|state| matches!(state, 'R' | 'D')).count() > 1
 }
 
-fn is_held_by_runtime(rank: &LocalRank) -> bool {
-    let control = rank.process.as_ref().and_then(RankProcess::get_control);
-    control.is_some_and(|control| control.wait_state.is_runtime_working())
-}
-
 impl Worker {
+    /// Returns whether respare itself keeps a local rank from running. That pauses the timers for hangs.
+    pub(crate) fn is_any_rank_held(&self) -> bool {
+        self.list_controls().any(|control| {
+            control.wait_state.is_runtime_working()
+                || control.is_cut_requested() && control.late_cut.is_held.load(Relaxed)
+        })
+    }
+
+    /// Returns whether the ranks can exchange the messages of cuts. None is negotiated without a rank whose
+    /// only thread in MPI is in the library's collective.
+    fn can_negotiate_cuts(&self) -> bool {
+        self.list_controls().all(|control| {
+            control.late_cut.blocking_collective.load().is_none()
+                || control.wait_state.is_thread_multiple.load(Relaxed)
+        })
+    }
+
     fn get_hang_timeout(&self) -> Duration {
         let config = &self.context.config;
         let timeout =
             (TIMEOUT_FACTOR * config.failure_timeout).max(config.step_timeout.unwrap_or_default());
         let is_initializing = self.hang.progress_count == 0 && !self.has_reported_computing;
         let factor = if is_initializing { INITIALIZATION_FACTOR } else { 1 };
-        timeout * factor * (1 << self.hang.hang_count.min(MAX_HANG_COUNT))
+        timeout * factor * (1 << self.hang.history.doubling_count)
     }
 
     fn is_waiting_in_mpi(&self, rank: &LocalRank) -> bool {
@@ -91,22 +172,21 @@ impl Worker {
             && self.ranks.iter().all(|rank| self.is_waiting_in_mpi(rank))
             && (self.hang.waiting_time < timeout / 2 || !processes().any(has_computing_thread));
         // A deadlocked program still takes cuts, so they only pause the count.
-        let is_paused = self.ranks.iter().any(is_held_by_runtime);
+        let (is_paused, may_include_cuts) = (self.is_any_rank_held(), self.can_negotiate_cuts());
         let hang = &mut self.hang;
         hang.progress_count = progress_count;
         let pids = processes().map(RankProcess::get_rank_pid);
-        if is_waiting && !hang.traffic.detect_transfer(hang.waiting_time, timeout / 4, pids) {
+        if is_waiting
+            && !hang.traffic.detect_transfer(hang.waiting_time, timeout / 4, may_include_cuts, pids)
+        {
             hang.waiting_time += if is_paused { Duration::ZERO } else { elapsed };
         } else {
-            hang.waiting_time = Duration::ZERO;
-            hang.traffic = TrafficMeter::default();
-            hang.round_state = hang.round_state.map(|_| false);
-            hang.progressing_time += elapsed;
-            if hang.progressing_time > 4 * timeout {
-                hang.hang_count = 0;
-            }
+            hang.record_progress(
+                if self.has_reported_computing { elapsed } else { Duration::ZERO },
+                timeout,
+            );
         }
-        if hang.waiting_time >= timeout && hang.round_state.is_none() {
+        if hang.waiting_time >= timeout.max(hang.next_round_time) && hang.round_state.is_none() {
             hang.round_state = Some(true);
             let (key, exchange) = (format!("waiting-{}", hang.round), self.exchange.clone());
             self.spawn_task(async move {
@@ -118,39 +198,44 @@ impl Worker {
 
     pub(crate) fn confirm_waiting(&mut self) {
         let (key, exchange) = (format!("hung-{}", self.hang.round), self.exchange.clone());
-        let is_hung =
-            self.hang.round_state == Some(true) && !self.ranks.iter().any(is_held_by_runtime);
-        let answer = is_hung.then_some(self.hang.hang_count);
+        let HangDetector { history, waiting_time, round_state, .. } = self.hang;
+        let is_hung = round_state == Some(true) && !self.is_any_rank_held();
+        let answer = is_hung.then_some(Hang { history, waiting_time });
         self.spawn_task(async move {
-            let answers = exchange.allgather(&key, answer.into_iter().collect()).await;
-            let counts = answers.into_iter().flatten().map(|answer| answer.first().copied());
-            let counts: Option<Vec<u8>> = counts.collect();
-            TaskResult::HangDecided(counts.and_then(|counts| counts.into_iter().max()))
+            let data = postcard::to_stdvec(&answer).expect("an answer is serializable");
+            let answers = exchange.allgather(&key, data).await.into_iter().flatten();
+            let hangs: Option<Vec<Hang>> =
+                answers.map(|answer| postcard::from_bytes(&answer).ok().flatten()).collect();
+            TaskResult::HangDecided(hangs.and_then(|hangs| hangs.into_iter().reduce(Hang::merge)))
         });
     }
 
-    /// `earlier_count` is the number of recent hangs before this one, or `None` if there is none.
-    pub(crate) fn finish_hang_round(&mut self, earlier_count: Option<u8>) {
-        let Some(earlier_count) = earlier_count else {
-            self.hang.round += 1;
-            self.hang.round_state = None;
-            return;
-        };
+    /// `hang` is `None` unless all workers have waited at once.
+    pub(crate) fn finish_hang_round(&mut self, hang: Option<Hang>) {
+        let Some(Hang { history, waiting_time }) = hang else { return self.hang.end_round() };
+        let config = &self.context.config;
         let problem = format!(
-            "and all other ranks have waited in MPI for {:.1?} without progress",
-            self.hang.waiting_time
+            "and all other ranks have waited in MPI for {waiting_time:.1?} without progress"
         );
-        self.hang.hang_count = earlier_count.saturating_add(1);
-        let (kind, description) = match self.hang.hang_count < MAX_HANG_COUNT {
-            true => (RankFailureKind::Crashed, problem),
-            false => (
-                RankFailureKind::Errored,
-                format!(
-                    "{problem}, {MAX_HANG_COUNT} times in a row; either the program has a \
-                     deadlock, or MPI cannot connect its ranks (check --interface and firewalls); \
-                     if one MPI call may take that long, set --step-timeout"
-                ),
-            ),
+        let causes = "either the program has a deadlock, or MPI cannot connect its ranks (check \
+                      --interface and firewalls); if one MPI call may take that long, set --step-timeout";
+        let count = history.count_recent_hangs() + 1;
+        let (kind, description) = if count < MAX_HANG_COUNT {
+            self.hang.history = history.record_hang();
+            (RankFailureKind::Crashed, problem)
+        } else if config.step_timeout.is_some() || waiting_time >= config.unrecoverable_timeout {
+            (RankFailureKind::Errored, format!("{problem}, {count} times in a row; {causes}"))
+        } else {
+            if self.plan.worker_index == 0 && self.hang.next_round_time.is_zero() {
+                (config.stderr_sink)(format!(
+                    "respare: WARNING: rank 0 {problem}, {count} times in a row; {causes}. The job \
+                     ends if this wait reaches the --unrecoverable-timeout of {:?}",
+                    config.unrecoverable_timeout
+                ));
+            }
+            self.hang.next_round_time =
+                self.hang.waiting_time + TIMEOUT_FACTOR * config.failure_timeout;
+            return self.hang.end_round();
         };
         if self.plan.worker_index == 0 {
             self.emit_failure(RankFailure {
@@ -160,5 +245,40 @@ impl Worker {
                 description,
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(30);
+
+    fn create_detector(history: HangHistory) -> HangDetector {
+        HangDetector { history, ..HangDetector::default() }
+    }
+
+    #[test]
+    fn only_saved_progress_ends_a_series_of_hangs_and_the_timeout_stays() {
+        let mut detector = create_detector(HangHistory::default().record_hang());
+        detector.record_commit();
+        detector.record_progress(100 * TIMEOUT, TIMEOUT);
+        assert_eq!(detector.create_successor().history.count_recent_hangs(), 1);
+        detector.record_commit();
+        assert_eq!(
+            (detector.history.count_recent_hangs(), detector.history.doubling_count),
+            (0, 1)
+        );
+    }
+
+    #[test]
+    fn idle_worker_and_spare_adopt_the_history_of_a_busy_worker() {
+        let idle = HangHistory::default().record_hang().record_hang();
+        let busy = HangHistory { has_saved_progress: true, ..idle };
+        let merge = |histories: [HangHistory; 2]| {
+            let [first, second] = histories.map(|history| Hang { history, waiting_time: TIMEOUT });
+            first.merge(second).history.count_recent_hangs()
+        };
+        assert_eq!((merge([idle, busy]), merge([HangHistory::default(), idle])), (0, 2));
     }
 }

@@ -22,10 +22,12 @@ pub(super) struct TrafficMeter {
 
 impl TrafficMeter {
     /// Begins a count once per `period` of `waiting_time`. Returns whether one has just shown a transfer.
+    /// Unless `may_include_cuts`, any byte does.
     pub fn detect_transfer(
         &mut self,
         waiting_time: Duration,
         period: Duration,
+        may_include_cuts: bool,
         pids: impl Iterator<Item = u32>,
     ) -> bool {
         if self.pending_count.is_none() && waiting_time >= self.started_at + period {
@@ -41,7 +43,8 @@ impl TrafficMeter {
         let previous_sample = self.previous_sample.replace((byte_count, self.started_at));
         previous_sample.is_some_and(|(previous_count, time)| {
             let min_count = MIN_BYTES_PER_SECOND * (self.started_at - time).as_secs_f64();
-            byte_count.saturating_sub(previous_count) as f64 >= min_count
+            let new_count = byte_count.saturating_sub(previous_count);
+            new_count as f64 >= if may_include_cuts { min_count } else { 1.0 }
         })
     }
 }

@@ -38,6 +38,10 @@ pub(super) struct ActivityTimers {
 }
 
 impl ActivityTimers {
+    pub fn create_successor(&self) -> Self {
+        Self { longest_step: self.longest_step, ..Self::default() }
+    }
+
     pub fn record_progress(&mut self) {
         *self = Self { longest_step: self.longest_step.max(self.quiet_time), ..Self::default() };
     }

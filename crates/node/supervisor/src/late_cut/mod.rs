@@ -8,8 +8,8 @@ mod activity;
 mod policy;
 mod rank_thread;
 
-use std::collections::{BTreeSet, VecDeque};
-use std::sync::atomic::Ordering::Relaxed;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
 use respare_rank_ipc::{CollectiveId, ControlBlock, GUARD_COUNT, LateCutState, ReferencedFile};
@@ -47,15 +47,23 @@ const GUARD_MARGIN: u64 = 1 << 20;
 const HANG_RESPONSE: &str = "the job rolls back once, in case that is a hang";
 
 /// What outlasts a generation.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Remedies {
     history: History,
     guard_limits: [u64; GUARD_COUNT],
+    /// By local rank and communicator: the collective whose guard no release ends for that rank.
+    pinned_collectives: BTreeMap<(Rank, u64), CollectiveId>,
+    has_seen_start: bool,
 }
 
 impl Default for Remedies {
     fn default() -> Self {
-        Self { history: History::default(), guard_limits: [0; _] }
+        Self {
+            history: History::default(),
+            guard_limits: [0; _],
+            pinned_collectives: BTreeMap::new(),
+            has_seen_start: false,
+        }
     }
 }
 
@@ -94,6 +102,8 @@ pub(crate) struct LateCuts {
     opened_files: BTreeSet<ReferencedFile>,
     saved_files: BTreeSet<ReferencedFile>,
     pending: Option<PendingCut>,
+    /// Those of all workers in the previous round.
+    blocking_collectives: BTreeSet<CollectiveId>,
     round: u32,
     is_in_round: bool,
     reported_at: Duration,
@@ -112,7 +122,11 @@ pub(crate) struct LateCuts {
 
 impl LateCuts {
     pub fn create_successor(&self) -> Self {
-        Self { remedies: self.remedies, ..Self::default() }
+        Self {
+            remedies: self.remedies.clone(),
+            timers: self.timers.create_successor(),
+            ..Self::default()
+        }
     }
 
     /// Precedes a rank's start of MPI.
@@ -219,7 +233,7 @@ impl Worker {
         (factor * config.failure_timeout).max(unsaved_time / 2)
     }
 
-    fn list_controls(&self) -> impl Iterator<Item = &ControlBlock> {
+    pub(crate) fn list_controls(&self) -> impl Iterator<Item = &ControlBlock> {
         self.ranks.iter().filter_map(LocalRank::get_control)
     }
 
@@ -235,6 +249,7 @@ impl Worker {
         if let Some(control) = self.ranks[0].get_control() {
             self.late_cuts.adopt_guards(&control.late_cut);
         }
+        self.late_cuts.remedies.has_seen_start |= self.plan.resume.is_none();
         let is_forcing = self.notify_ranks();
         self.measure_activity(elapsed, is_forcing);
         let (now, late_cuts) = (self.get_run_time(), &self.late_cuts);
@@ -296,7 +311,7 @@ impl Worker {
             // A forced rank appears to wait in MPI.
             self.late_cuts.timers.quiet_time += elapsed;
             self.late_cuts.timers.idle_time = Duration::ZERO;
-        } else if !self.list_controls().any(|control| control.wait_state.is_runtime_working()) {
+        } else if !self.is_any_rank_held() {
             let activities = Vec::from_iter(self.ranks.iter().map(|rank| {
                 let is_in_mpi = rank.get_control().is_some_and(|control| {
                     control.late_cut.has_polled.swap(false, Relaxed) || control.is_waiting()
@@ -340,6 +355,7 @@ impl Worker {
             saved_epoch: self.late_cuts.saved_epoch.max(resumed_epoch),
             silence: inactive_time.map(|time| self.late_cuts.timers.describe_silence(time)),
             longest_step: self.late_cuts.timers.longest_step,
+            has_seen_start: self.late_cuts.remedies.has_seen_start,
             min_hang_timeout: self.get_min_hang_timeout(now),
             history: self.late_cuts.remedies.history,
             is_idle: std::mem::replace(&mut self.late_cuts.is_idle_since_report, is_idle),
@@ -410,7 +426,19 @@ impl Worker {
         for (index, (older, newer)) in samples.iter().zip(samples.range(1..)).enumerate() {
             report.has_communicated[index] = older.work_count != newer.work_count;
         }
+        for &collective in &self.late_cuts.blocking_collectives {
+            let departed_ranks = self.list_controls().filter(|control| {
+                let shared = &control.late_cut;
+                let count = shared.entered_collectives.find_count(collective.communicator_id);
+                count >= Some(collective.count)
+                    && shared.blocking_collective.load() != Some(collective)
+            });
+            if let count @ 1.. = departed_ranks.count() as u32 {
+                report.departed_counts.insert(collective, count);
+            }
+        }
         for (index, (rank, sample)) in self.ranks.iter().zip(&latest.ranks).enumerate() {
+            report.blocking_collectives.extend(sample.collectives[0]);
             for (kind, collective) in sample.collectives.into_iter().enumerate() {
                 if let Some(collective) = collective
                     && samples
@@ -419,7 +447,13 @@ impl Worker {
                 {
                     let limit = remedies.guard_limits[collective.guard_index as usize];
                     let (is_blocking, is_guarded) = (kind == 0, collective.count <= limit);
+                    let pinned =
+                        remedies.pinned_collectives.get(&(rank.rank, collective.communicator_id));
+                    let is_pinnable = is_blocking
+                        && is_guarded
+                        && pinned.is_none_or(|pinned| pinned.count < collective.count);
                     report.stalls.push(Stall {
+                        is_pinnable,
                         collective,
                         rank: rank.rank,
                         is_blocking,
@@ -444,17 +478,14 @@ impl Worker {
         late_cuts.round += 1;
         late_cuts.is_in_round = false;
         late_cuts.remedies.history = policy::merge_histories(reports);
+        late_cuts.blocking_collectives =
+            reports.iter().flat_map(|report| &report.blocking_collectives).copied().collect();
         // A worker can have contributed during an earlier cut.
         let cut = late_cuts.pending.as_mut().filter(|cut| {
             is_pending && reports.iter().all(|report| report.epoch == Some(cut.epoch))
         });
         match (policy::choose_remedy(reports, late_cuts.are_guards_released), cut) {
-            (Some(Remedy::ReleaseGuards), _) => {
-                late_cuts.are_guards_released = true;
-                for control in self.list_controls() {
-                    control.late_cut.are_guards_released.store(true, Relaxed);
-                }
-            }
+            (Some(Remedy::ReleaseGuards), _) => self.release_guards(),
             (Some(Remedy::ForceCut), Some(cut)) => {
                 cut.forced_at = Some(now);
                 cut.forcing_period =
@@ -465,11 +496,12 @@ impl Worker {
                 }
                 self.force_ranks();
             }
-            (Some(Remedy::RollBackHang { rank, duration }), _) => {
+            (Some(Remedy::RollBackHang { stalls, rank, duration }), _) => {
                 late_cuts.trust_silence(reports);
                 let problem =
                     format!("has made no MPI call for {duration:.0?}, while other ranks wait");
                 if self.check_restore(reports, rank, &problem) {
+                    self.guard_stalls(reports, &stalls);
                     self.start_rollback(rank, format!("{problem}; {HANG_RESPONSE}"));
                 }
             }
@@ -477,6 +509,37 @@ impl Worker {
                 self.roll_back_late_cut(reports, &stalls, suspect);
             }
             _ => {}
+        }
+    }
+
+    fn release_guards(&mut self) {
+        self.late_cuts.are_guards_released = true;
+        for rank in &self.ranks {
+            let Some(control) = rank.get_control() else { continue };
+            let keys = (rank.rank, 0)..=(rank.rank, u64::MAX);
+            for (_, &collective) in self.late_cuts.remedies.pinned_collectives.range(keys) {
+                control.late_cut.pinned_collectives.insert(collective);
+            }
+            control.late_cut.are_guards_released.store(true, Release);
+        }
+    }
+
+    /// A release counts only if it may have helped the program. Otherwise the blocked ranks stay in their guard.
+    fn guard_stalls(&mut self, reports: &[Report], stalls: &[Stall]) {
+        let remedies = &mut self.late_cuts.remedies;
+        remedies.history.release_count +=
+            u8::from(stalls.iter().any(|stall| stall.is_guarded && !stall.is_pinnable));
+        let local_stalls = &reports[self.plan.worker_index as usize].stalls;
+        for &Stall { collective, is_pinnable, .. } in stalls {
+            let limit = &mut remedies.guard_limits[collective.guard_index as usize];
+            *limit = (2 * collective.count + GUARD_MARGIN).max(*limit);
+            let is_pinned =
+                |it: &&Stall| is_pinnable && it.is_pinnable && it.collective == collective;
+            for stall in local_stalls.iter().filter(is_pinned) {
+                remedies
+                    .pinned_collectives
+                    .insert((stall.rank, collective.communicator_id), collective);
+            }
         }
     }
 
@@ -498,12 +561,7 @@ impl Worker {
         if !self.check_restore(reports, rank, problem) {
             return;
         }
-        let Remedies { history, guard_limits } = &mut self.late_cuts.remedies;
-        history.release_count += u8::from(stalls.iter().any(|stall| stall.is_guarded));
-        for Stall { collective, .. } in stalls {
-            let limit = &mut guard_limits[collective.guard_index as usize];
-            *limit = (2 * collective.count + GUARD_MARGIN).max(*limit);
-        }
+        self.guard_stalls(reports, stalls);
         self.start_rollback(rank, format!("{problem}; {response}"));
     }
 

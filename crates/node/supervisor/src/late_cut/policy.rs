@@ -1,6 +1,6 @@
 //! Chooses the remedy for a late cut or a hung rank. Every worker has the same reports, and so chooses the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use respare_rank_ipc::CollectiveId;
@@ -23,6 +23,9 @@ pub(super) struct Stall {
     pub is_blocking: bool,
     /// Whether the worker has a guard for `collective`.
     pub is_guarded: bool,
+    /// Whether a release of that guard can have been useless: the library blocks `rank`, whose guard
+    /// is not pinned. After [`list_stalls`], that holds for some member, and none has left the collective.
+    pub is_pinnable: bool,
 }
 
 /// What the job has learned from its late cuts. A spare adopts it from the other workers.
@@ -70,6 +73,8 @@ pub(crate) struct Report {
     pub(super) silence: Option<Silence>,
     /// Of this worker, whose ranks can be idle while others work.
     pub(super) longest_step: Duration,
+    /// Whether `longest_step` covers the whole job, which it does not on a former spare.
+    pub(super) has_seen_start: bool,
     pub(super) min_hang_timeout: Duration,
     /// Of the pending cut, which the remaining fields describe.
     pub(super) epoch: Option<Epoch>,
@@ -80,6 +85,10 @@ pub(crate) struct Report {
     /// It is also late enough for a rollback while the ranks rarely communicate.
     pub(super) allows_quiet_rollback: bool,
     pub(super) stalls: Vec<Stall>,
+    /// The collectives in which the library blocks a rank now.
+    pub(super) blocking_collectives: BTreeSet<CollectiveId>,
+    /// For those of all workers in the previous round, the ranks that have entered and left each.
+    pub(super) departed_counts: BTreeMap<CollectiveId, u32>,
     /// Whether the ranks have begun a send or a collective, for each of the recent rounds.
     pub(super) has_communicated: [bool; super::RECENT_ROUND_COUNT],
     /// A rank has run without an MPI call.
@@ -95,8 +104,9 @@ pub(crate) struct Report {
 pub(super) enum Remedy {
     ReleaseGuards,
     ForceCut,
-    /// `rank` has been silent for `duration`, and most ranks wait in MPI.
+    /// `rank` has been silent for `duration`, and most ranks wait in MPI. Guards the `stalls`.
     RollBackHang {
+        stalls: Vec<Stall>,
         rank: Rank,
         duration: Duration,
     },
@@ -108,7 +118,8 @@ pub(super) enum Remedy {
 }
 
 pub(super) fn merge_histories(reports: &[Report]) -> History {
-    let longest_step = reports.iter().map(|report| report.longest_step).min().unwrap_or_default();
+    let steps = reports.iter().map(|report| (!report.has_seen_start, report.longest_step));
+    let (_, longest_step) = steps.min().unwrap_or_default();
     let initial = History { longest_step, ..History::default() };
     reports.iter().fold(initial, |merged, Report { history, .. }| History {
         has_cleared_suspect: merged.has_cleared_suspect || history.has_cleared_suspect,
@@ -139,11 +150,17 @@ fn find_awaited_rank(reports: &[Report]) -> Option<(Rank, Duration)> {
 fn list_stalls(reports: &[Report]) -> Vec<Stall> {
     let mut stalls = BTreeMap::<CollectiveId, (Stall, u32)>::new();
     for stall in reports.iter().flat_map(|report| &report.stalls) {
-        let (_, blocking_count) = stalls.entry(stall.collective).or_insert((*stall, 0));
+        let (merged, blocking_count) = stalls.entry(stall.collective).or_insert((*stall, 0));
+        merged.is_pinnable |= stall.is_pinnable;
         *blocking_count += u32::from(stall.is_blocking);
     }
-    let is_partial = |(stall, count): &(Stall, u32)| *count < stall.collective.member_count;
-    stalls.into_values().filter(is_partial).map(|(stall, _)| stall).collect()
+    let partial_stalls = stalls.into_values().filter_map(|(stall, blocking_count)| {
+        let departed_count: u32 =
+            reports.iter().filter_map(|report| report.departed_counts.get(&stall.collective)).sum();
+        (blocking_count + departed_count < stall.collective.member_count)
+            .then_some(Stall { is_pinnable: stall.is_pinnable && departed_count == 0, ..stall })
+    });
+    partial_stalls.collect()
 }
 
 pub(super) fn choose_remedy(reports: &[Report], are_guards_released: bool) -> Option<Remedy> {
@@ -163,7 +180,9 @@ pub(super) fn choose_remedy(reports: &[Report], are_guards_released: bool) -> Op
     if let Some((rank, duration)) = find_awaited_rank(reports).filter(|_| !is_trusted) {
         let is_due =
             |report: &Report| duration >= history.get_hang_timeout(report.min_hang_timeout);
-        return reports.iter().all(is_due).then_some(Remedy::RollBackHang { rank, duration });
+        stalls.retain(|stall| !stall.is_guarded);
+        let remedy = Remedy::RollBackHang { stalls, rank, duration };
+        return reports.iter().all(is_due).then_some(remedy);
     }
     let suspect = reports.iter().find_map(|report| report.suspect);
     let is_any_rank_silent = suspect.is_some() || any(|report| report.has_silent_rank);
@@ -177,13 +196,14 @@ pub(super) fn choose_remedy(reports: &[Report], are_guards_released: bool) -> Op
         return (is_any_rank_silent && all(|report| report.allows_forcing))
             .then_some(Remedy::ForceCut);
     }
-    if !are_guards_released || history.release_count >= MAX_RELEASE_COUNT {
-        stalls.retain(|stall| !stall.is_guarded);
-    }
+    let may_count_release = history.release_count < MAX_RELEASE_COUNT;
+    stalls.retain(|stall| {
+        !stall.is_guarded || are_guards_released && (stall.is_pinnable || may_count_release)
+    });
     let allows_quiet_rollback = all(|report| report.allows_quiet_rollback);
     let suspect = suspect.filter(|_| allows_quiet_rollback);
     let is_due = all(|report| report.allows_rollback) && !has_communicated.contains(&false)
-        || allows_quiet_rollback && (is_any_rank_silent || has_communicated.contains(&true));
+        || allows_quiet_rollback;
     (is_due && (!stalls.is_empty() || suspect.is_some()))
         .then_some(Remedy::RollBack { stalls, suspect })
 }
@@ -198,6 +218,7 @@ mod tests {
         rank: Rank(1),
         is_blocking: true,
         is_guarded: false,
+        is_pinnable: false,
     };
 
     /// Worker 0 communicates, and the cut is one interval late.
@@ -236,14 +257,39 @@ mod tests {
     }
 
     #[test]
-    fn stall_of_a_quiet_job_needs_the_longer_delay_and_a_running_rank() {
+    fn stall_of_a_quiet_job_needs_the_longer_delay_whatever_the_other_ranks_do() {
         let mut reports = create_reports(&[STALL]);
         (reports[0].has_communicated, reports[0].has_silent_rank) = ([false; _], true);
         assert_eq!(choose_remedy(&reports, false), None);
         reports.iter_mut().for_each(|report| report.allows_quiet_rollback = true);
         assert_eq!(choose_remedy(&reports, false), create_rollback(&[STALL], None));
         reports[0].has_silent_rank = false;
+        assert_eq!(choose_remedy(&reports, false), create_rollback(&[STALL], None));
+    }
+
+    #[test]
+    fn collective_that_the_other_members_have_left_is_no_stall() {
+        let mut reports = create_reports(&[STALL]);
+        reports[0].departed_counts.insert(STALL.collective, 1);
         assert_eq!(choose_remedy(&reports, false), None);
+    }
+
+    #[test]
+    fn useless_release_is_pinned_unless_a_member_has_left() {
+        let collective = CollectiveId { member_count: 3, ..STALL.collective };
+        let stalls = [Stall { collective, is_guarded: true, is_pinnable: true, ..STALL }];
+        let mut reports = create_reports(&stalls);
+        reports[1].history.release_count = MAX_RELEASE_COUNT;
+        assert_eq!(choose_remedy(&reports, true), create_rollback(&stalls, None));
+        reports[0].departed_counts.insert(collective, 1);
+        assert_eq!(choose_remedy(&reports, true), None);
+    }
+
+    #[test]
+    fn former_spare_does_not_shorten_the_longest_step() {
+        let mut reports = create_reports(&[]);
+        (reports[1].has_seen_start, reports[1].longest_step) = (true, MINUTE);
+        assert_eq!(merge_histories(&reports).longest_step, MINUTE);
     }
 
     #[test]
@@ -288,7 +334,8 @@ mod tests {
         assert_eq!(choose_remedy(&create_silent_reports(MINUTE / 2), false), None);
         let mut reports = create_silent_reports(MINUTE);
         reports[1].stalls.push(STALL);
-        let expected = Remedy::RollBackHang { rank: Rank(1), duration: MINUTE };
+        let expected =
+            Remedy::RollBackHang { stalls: vec![STALL], rank: Rank(1), duration: MINUTE };
         assert_eq!(choose_remedy(&reports, false), Some(expected));
     }
 

@@ -1,10 +1,11 @@
 //! The calls that fail with `EINTR` despite `SA_RESTART` if their socket has a timeout. After a
-//! suspension they wait for the rest of that timeout. A write that a suspension has ended early
-//! continues too.
+//! suspension they wait for the rest of that timeout. A write, a copy or a read of a memory
+//! device that a suspension has ended early continues too.
 
-use std::ffi::{c_int, c_short, c_void};
+use std::ffi::{c_int, c_short, c_uint, c_void};
 
 use libc::{CLOCK_MONOTONIC, POLLIN, POLLOUT};
+use respare_image_abi::system_call::invoke;
 
 use super::clocks::{create_timespec, read_clock};
 use super::waits::{retry_plain, watch_suspensions};
@@ -59,19 +60,61 @@ pub fn transfer_all(
     size: usize,
     call: impl Fn(Pointer, usize) -> isize,
 ) -> isize {
+    let call = |done_bytes: usize| call(data.wrapping_add(done_bytes), size - done_bytes);
+    continue_transfer(size, || true, |done_bytes| retry_transfer(file, event, || call(done_bytes)))
+}
+
+/// Repeats `call` with the bytes done so far, while a suspension has shortened it. `is_continuable`
+/// returns whether only a signal can shorten it before the end of the data.
+fn continue_transfer(
+    size: usize,
+    is_continuable: impl Fn() -> bool,
+    call: impl Fn(usize) -> isize,
+) -> isize {
     let mut done_bytes = 0;
     loop {
         let is_suspended = watch_suspensions();
-        let count =
-            retry_transfer(file, event, || call(data.wrapping_add(done_bytes), size - done_bytes));
+        let count = call(done_bytes);
         if count <= 0 {
             return if done_bytes > 0 { done_bytes as isize } else { count };
         }
         done_bytes += count as usize;
-        if done_bytes == size || !is_suspended() {
+        if done_bytes == size || !is_suspended() || !is_continuable() {
             return done_bytes as isize;
         }
     }
+}
+
+/// Returns the type of `file` and the major number of its device. It bypasses the replaced `fstat`.
+fn read_file_type(file: c_int) -> Option<(libc::mode_t, c_uint)> {
+    // SAFETY: zeros are a valid `stat`, and the kernel writes only to `status`.
+    unsafe {
+        let mut status: libc::stat = std::mem::zeroed();
+        (invoke(libc::SYS_fstat, [file as usize, &raw mut status as usize]) == 0)
+            .then(|| (status.st_mode & libc::S_IFMT, libc::major(status.st_rdev)))
+    }
+}
+
+/// Any pending signal shortens a read of a memory device, such as `/dev/zero` or `/dev/urandom`.
+fn read_bytes(
+    file: c_int,
+    data: Pointer,
+    size: usize,
+    call: impl Fn(Pointer, usize) -> isize,
+) -> isize {
+    const MEMORY_DEVICE_MAJOR: c_uint = 1;
+    let is_memory_device = || read_file_type(file) == Some((libc::S_IFCHR, MEMORY_DEVICE_MAJOR));
+    continue_transfer(size, is_memory_device, |done_bytes| {
+        retry_transfer(file, POLLIN, || call(data.wrapping_add(done_bytes), size - done_bytes))
+    })
+}
+
+/// `call` copies a number of bytes to `target`, and advances the offsets. A copy to a pipe ends when that is full.
+fn copy_bytes(target: c_int, size: usize, call: impl Fn(usize) -> isize) -> isize {
+    let is_continuable = || read_file_type(target).is_some_and(|(kind, _)| kind != libc::S_IFIFO);
+    continue_transfer(size, is_continuable, |done_bytes| {
+        retry_transfer(target, POLLOUT, || call(size - done_bytes))
+    })
 }
 
 /// `call` writes the `parts` that `get_parts` returns, and `write_rest` what a suspension has left.
@@ -117,9 +160,9 @@ fn receive_bytes(
 
 interpose! {
     fn read(file: c_int, data: Pointer, size: usize) -> isize
-        = |next| retry_transfer(file, POLLIN, || next(file, data, size));
+        = |next| read_bytes(file, data, size, |data, size| next(file, data, size));
     fn __read_chk(file: c_int, data: Pointer, size: usize, capacity: usize) -> isize
-        = |next| retry_transfer(file, POLLIN, || next(file, data, size, capacity));
+        = |next| read_bytes(file, data, size, |data, size| next(file, data, size, capacity));
     fn readv(file: c_int, parts: Pointer, count: c_int) -> isize
         = |next| retry_transfer(file, POLLIN, || next(file, parts, count));
 
@@ -128,6 +171,16 @@ interpose! {
     fn writev(file: c_int, parts: *const libc::iovec, count: c_int) -> isize = |next| {
         let get_parts = || std::slice::from_raw_parts(parts, count as usize);
         write_parts(file, || next(file, parts, count), get_parts, |data, size| write(file, data, size))
+    };
+
+    fn sendfile(target: c_int, source: c_int, offset: Pointer, size: usize) -> isize
+        = |next| copy_bytes(target, size, |size| next(target, source, offset, size));
+    fn sendfile64(target: c_int, source: c_int, offset: Pointer, size: usize) -> isize
+        = |next| copy_bytes(target, size, |size| next(target, source, offset, size));
+    fn copy_file_range(source: c_int, from: Pointer, target: c_int, to: Pointer, size: usize, flags: c_uint) -> isize
+        = |next| copy_bytes(target, size, |size| next(source, from, target, to, size, flags));
+    fn getrandom(data: Pointer, size: usize, flags: c_uint) -> isize = |next| {
+        continue_transfer(size, || true, |done_bytes| next(data.wrapping_add(done_bytes), size - done_bytes, flags))
     };
 
     fn recv(socket: c_int, data: Pointer, size: usize, flags: c_int) -> isize

@@ -31,6 +31,7 @@ pub(crate) fn start(call: Call) -> Outcome {
         passive::acquire_deferred_lock(handle, target)?;
     }
     let mut state = lock_state();
+    respare_image::record_operation();
     let mut real_call = RealCall::translate(&state, call);
     let window = find_window(&mut state, handle)?;
     window.has_pending_operations = true;
