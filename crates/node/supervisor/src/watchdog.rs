@@ -3,6 +3,7 @@
 //! Time advances only by ticks of bounded length, so a pause of the supervisor itself, as in a
 //! suspended job, counts for almost nothing.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use respare_types::ranks::{RankEvent, RankFailureKind};
@@ -72,6 +73,8 @@ pub(crate) struct Activity {
     idle_time: Duration,
     /// The part of `idle_time` that counts for the step timeout.
     step_time: Duration,
+    /// With images: whether the rank has waited or polled in MPI at `position`.
+    pub has_waited_in_mpi: bool,
     stopped_time: Duration,
     exited_time: Duration,
     broken_channel: Option<(String, Duration)>,
@@ -152,6 +155,9 @@ impl Worker {
             .filter(|_| rank.uses_images)
             .map_or(0, |control| control.get_progress_count());
         let position = Some((rank.stage, next_call.unwrap_or(0) + progress_count));
+        let is_in_mpi = rank.get_control().filter(|_| rank.uses_images).is_some_and(|control| {
+            control.is_waiting() || control.late_cut.has_polled.load(Relaxed)
+        });
         let activity = &mut rank.activity;
         next_call.inspect(|&next_call| activity.sample_call(next_call));
         let is_idle = std::mem::replace(&mut activity.position, position) == position;
@@ -163,8 +169,10 @@ impl Worker {
         };
         let is_runnable = !is_held && rank.arrival.is_none() && !is_awaiting_restore;
         accumulate(&mut activity.idle_time, is_idle && is_runnable);
+        activity.has_waited_in_mpi = is_idle && (activity.has_waited_in_mpi || is_in_mpi);
+        // A rank may wait for others that work. The hang detector times the case that none does.
         if is_step_timed || !is_idle {
-            accumulate(&mut activity.step_time, is_idle && is_runnable);
+            accumulate(&mut activity.step_time, is_idle && is_runnable && !is_in_mpi);
         }
         let has_exited = process.exit_status.is_some();
         accumulate(&mut activity.exited_time, has_exited);

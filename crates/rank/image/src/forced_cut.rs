@@ -4,7 +4,7 @@
 //! would instead make libc take its locks in every program, and need a higher thread level of MPI.
 
 use std::arch::asm;
-use std::ffi::c_void;
+use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicPtr, AtomicU8};
@@ -54,6 +54,25 @@ pub(crate) fn refresh_handler() {
         SINGLE_THREADED_FLAG.store(null_mut(), Relaxed);
         install_handler();
     }
+}
+
+/// Follows a call in which glibc can have created a thread without its exported `pthread_create`.
+fn refresh_after_call(result: c_int) -> c_int {
+    let saved_errno = errno::errno();
+    refresh_handler();
+    errno::set_errno(saved_errno);
+    result
+}
+
+respare_interpose::interpose! {
+    fn thrd_create(thread: *mut c_void, function: *mut c_void, argument: *mut c_void) -> c_int
+        = |next| refresh_after_call(next(thread, function, argument));
+    fn aio_read | aio_read64 | aio_write | aio_write64(request: *mut c_void) -> c_int
+        = |next| refresh_after_call(next(request));
+    fn aio_fsync | aio_fsync64(operation: c_int, request: *mut c_void) -> c_int
+        = |next| refresh_after_call(next(operation, request));
+    fn lio_listio | lio_listio64 | getaddrinfo_a(mode: c_int, requests: *mut c_void, count: c_int, event: *mut c_void) -> c_int
+        = |next| refresh_after_call(next(mode, requests, count, event));
 }
 
 /// The kernel starts a handler in the default floating-point mode, but the library's pending reductions

@@ -3,7 +3,7 @@
 //! A late rank can be blocked in a send, so a waiting rank buffers its messages after a while. That
 //! would also complete a synchronous send without a match, which the program could observe.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::abi::Handle;
@@ -28,8 +28,29 @@ pub fn record_synchronous_send(state: &mut State, communicator: Handle, peer: i3
     if state.traffic.synchronous_envelopes.len() < MAX_ENVELOPE_COUNT {
         let ranks = [state.communicators[communicator].rank, peer];
         let envelope = hash_envelope(state, communicator, ranks, tag);
-        state.traffic.synchronous_envelopes.insert(envelope);
+        state.traffic.synchronous_envelopes.insert(envelope, 0);
     }
+}
+
+#[inline(never)]
+pub fn record_later_send(state: &mut State, communicator: Handle, peer: i32, tag: i32) {
+    let ranks = [state.communicators[communicator].rank, peer];
+    let envelope = hash_envelope(state, communicator, ranks, tag);
+    state.traffic.synchronous_envelopes.entry(envelope).and_modify(|count| *count += 1);
+}
+
+/// Returns each of `envelopes` with its number of unmatched messages, which only a drain reveals.
+fn count_unmatched_messages(state: &State, envelopes: &[u64]) -> Vec<[u64; 2]> {
+    let mut counts = BTreeMap::<u64, u64>::new();
+    for (handle, communicator) in state.communicators.iter().filter(|_| state.control.is_cut_agreed)
+    {
+        for message in &communicator.buffered_messages {
+            let ranks = [message.source, communicator.rank];
+            *counts.entry(hash_envelope(state, handle, ranks, message.tag)).or_default() += 1;
+        }
+    }
+    let get_count = |envelope| counts.get(&envelope).copied().unwrap_or(u64::MAX);
+    envelopes.iter().map(|&envelope| [envelope, get_count(envelope)]).collect()
 }
 
 /// Returns the envelopes of the messages that this rank has buffered meanwhile.
@@ -49,10 +70,12 @@ pub fn wait_for_checkpoint_calls(state: &mut State) -> Vec<u64> {
     Vec::from_iter(envelopes)
 }
 
-/// Ends the job if this rank has sent synchronously with one of the `buffered_envelopes` of any
-/// rank. It is collective.
+/// Ends the job if a synchronous send of this rank is unmatched, and has one of the `buffered_envelopes`
+/// of any rank. It is collective, and follows the drain.
 pub fn check_buffered_envelopes(state: &State, buffered_envelopes: &[u64]) {
     let (integer, word) = (Predefined::Integer.get_real(), Predefined::Unsigned64.get_real());
+    let buffered_envelopes = count_unmatched_messages(state, buffered_envelopes);
+    let buffered_envelopes = buffered_envelopes.as_flattened();
     let (mut count, world) = (buffered_envelopes.len() as i32, state.control.communicator);
     let mut counts = vec![0_i32; state.control.rank_count as usize];
     require_real!(Allgather, &mut count, 1, integer, counts.as_mut_ptr(), 1, integer, world);
@@ -63,8 +86,11 @@ pub fn check_buffered_envelopes(state: &State, buffered_envelopes: &[u64]) {
     let (counts, offsets) = (counts.as_ptr(), offsets.as_ptr());
     require_real!(Allgatherv, source, count, word, target, counts, offsets, word, world);
     let own_envelopes = &state.traffic.synchronous_envelopes;
-    if own_envelopes.len() == MAX_ENVELOPE_COUNT
-        || envelopes.iter().any(|envelope| own_envelopes.contains(envelope))
+    // Messages with one envelope are matched in order, so the unmatched ones are the last.
+    let is_unmatched = |[envelope, unmatched_count]: &[u64; 2]| {
+        own_envelopes.get(envelope).is_some_and(|later_count| later_count < unmatched_count)
+    };
+    if own_envelopes.len() == MAX_ENVELOPE_COUNT || envelopes.as_chunks().0.iter().any(is_unmatched)
     {
         respare_image::fail_unsupported(
             "runs in a job with synchronous sends, in which a rank cannot reach its checkpoint \

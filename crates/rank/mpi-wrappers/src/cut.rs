@@ -342,10 +342,6 @@ impl MpiLayer for Layer {
         });
         let [blocked_count, outstanding_count, parts @ .., buffered_count] =
             state.control.sum_over_ranks::<11>(values);
-        if buffered_count != 0 {
-            checkpoint_wait::check_buffered_envelopes(&state, &buffered_envelopes);
-        }
-        state.traffic.synchronous_envelopes.clear();
         // No sequence is marked as needed outside a negotiation.
         let checksums = [&parts[..4], &parts[4..], &parts[..4]].map(|parts| {
             parts.iter().rev().fold(0_u128, |sum, &part| (sum << 32).wrapping_add(part.into()))
@@ -356,6 +352,11 @@ impl MpiLayer for Layer {
             None => Some(describe_obstacle(Obstacle::Mismatch)),
             Some(plan) => prepare_cut(&mut state, plan).err(),
         };
+        if buffered_count != 0 {
+            checkpoint_wait::check_buffered_envelopes(&state, &buffered_envelopes);
+        }
+        state.traffic.synchronous_envelopes.clear();
+        state.traffic.has_checkpoint_cut = true;
         lock_state().control.quiescence = Some(state);
     }
 

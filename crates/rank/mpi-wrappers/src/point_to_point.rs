@@ -53,8 +53,11 @@ pub struct Traffic {
     receive_count: u64,
     /// The world rank and the key of each message with `ARRIVAL_TAG` that no wait has consumed.
     pub arrivals: BTreeSet<(i32, Box<[u8]>)>,
-    /// Their hashes, since the last cut in a checkpoint call.
-    pub synchronous_envelopes: BTreeSet<u64>,
+    /// By the hash of the envelope, since the last cut in a checkpoint call: the number of sends after
+    /// the latest synchronous one.
+    pub synchronous_envelopes: BTreeMap<u64, u64>,
+    /// Until then those numbers stay 0, so that a program without checkpoint calls does not pay for them.
+    pub has_checkpoint_cut: bool,
     /// By communicator, peer and tag. An entry exists while it has an incomplete synchronous send.
     pub envelopes: BTreeMap<(Handle, i32, i32), EnvelopeCounts>,
     /// The address and size that the application has attached. Buffered sends have their own copy.
@@ -228,6 +231,8 @@ fn start_send(
     respare_image::record_operation();
     if mode == Mode::Synchronous {
         crate::checkpoint_wait::record_synchronous_send(state, communicator, peer, tag);
+    } else if state.traffic.has_checkpoint_cut && !state.traffic.synchronous_envelopes.is_empty() {
+        crate::checkpoint_wait::record_later_send(state, communicator, peer, tag);
     }
     let envelopes = &mut state.traffic.envelopes;
     let mut ordinal = 0;

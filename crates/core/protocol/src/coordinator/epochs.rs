@@ -20,6 +20,9 @@ use crate::state::{OpenEpoch, Stripe};
 
 /// A refused epoch is repeated at once this often.
 pub(super) const PROMPT_ATTEMPT_COUNT: u32 = 3;
+/// A late cut is forced after one checkpoint interval. The transfer deadline begins with the first
+/// snapshot, or after this many intervals.
+const LATE_CUT_INTERVAL_COUNT: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct EpochTimers {
@@ -28,6 +31,7 @@ pub(super) struct EpochTimers {
     last_commit: ChangeTimer<Option<Epoch>>,
     last_abort: ChangeTimer<Epoch>,
     cut: ChangeTimer<Epoch>,
+    first_snapshot: ChangeTimer<Epoch>,
     /// The earliest start of a copy in the newest epoch, on this node's clock.
     first_copy: Option<(Epoch, Duration)>,
 }
@@ -166,7 +170,7 @@ impl Coordinator {
         let Some(cut) = open.cut else {
             return self.choose_cut(state, open);
         };
-        let elapsed = self.epoch_timers.cut.get_elapsed(epoch, view.now);
+        let elapsed = self.measure_transfer_time(view, open, run_time);
         let deadline = get_transfer_deadline(state, shard_bytes);
         if let Some(acknowledgements) = self.collect_acknowledgements(state, epoch) {
             let deadline_count =
@@ -187,6 +191,30 @@ impl Coordinator {
             return abort(AbortCause::Deadline, "it missed its deadline");
         }
         None
+    }
+
+    /// Returns the part of the time since the choice of the cut that counts for the transfer deadline.
+    fn measure_transfer_time(
+        &mut self,
+        view: View,
+        open: OpenEpoch,
+        run_time: Duration,
+    ) -> Duration {
+        let (View { state, now, .. }, epoch) = (view, open.epoch);
+        let elapsed = self.epoch_timers.cut.get_elapsed(epoch, now);
+        let has_snapshot = |worker| {
+            matches!(
+                self.get_progress(worker, epoch),
+                Some(EpochProgress::Encoding { .. } | EpochProgress::Acknowledged(_))
+            )
+        };
+        let snapshot_age = match state.get_workers().any(has_snapshot) {
+            _ if open.purpose == EpochPurpose::Final => return elapsed,
+            true => self.epoch_timers.first_snapshot.get_elapsed(epoch, now),
+            false => Duration::ZERO,
+        };
+        let interval = state.get_checkpoint_interval(run_time).unwrap_or_default();
+        snapshot_age.max(elapsed.saturating_sub(interval.saturating_mul(LATE_CUT_INTERVAL_COUNT)))
     }
 
     /// Sets the cut to the latest of the workers' call limits, which no rank has passed.

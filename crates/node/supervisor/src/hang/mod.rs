@@ -145,10 +145,18 @@ impl Worker {
         })
     }
 
+    /// Returns the step timeout if it applies here, since the watchdog times only the ranks outside MPI.
+    fn find_step_timeout(&self) -> Option<Duration> {
+        let is_timed =
+            self.uses_images() && self.has_reported_computing && self.watchdog.is_job_computing;
+        self.context.config.step_timeout.filter(|_| is_timed)
+    }
+
     fn get_hang_timeout(&self) -> Duration {
         let config = &self.context.config;
-        let timeout =
-            (TIMEOUT_FACTOR * config.failure_timeout).max(config.step_timeout.unwrap_or_default());
+        let timeout = self.find_step_timeout().unwrap_or(
+            (TIMEOUT_FACTOR * config.failure_timeout).max(config.step_timeout.unwrap_or_default()),
+        );
         let is_initializing = self.hang.progress_count == 0 && !self.has_reported_computing;
         let factor = if is_initializing { INITIALIZATION_FACTOR } else { 1 };
         timeout * factor * (1 << self.hang.history.doubling_count)
@@ -159,6 +167,7 @@ impl Worker {
             self.plan.resume.is_some() && matches!(rank.restore, RestoreProgress::Waiting);
         let control = rank.process.as_ref().and_then(|process| process.get_control());
         !is_rebuilding && control.is_some_and(|control| control.is_waiting())
+            || self.find_step_timeout().is_some() && rank.activity.has_waited_in_mpi
     }
 
     pub(crate) fn observe_waiting(&mut self, elapsed: Duration) {
@@ -170,7 +179,9 @@ impl Worker {
         let timeout = self.get_hang_timeout();
         let is_waiting = progress_count == self.hang.progress_count
             && self.ranks.iter().all(|rank| self.is_waiting_in_mpi(rank))
-            && (self.hang.waiting_time < timeout / 2 || !processes().any(has_computing_thread));
+            && (self.hang.waiting_time < timeout / 2
+                || self.find_step_timeout().is_some()
+                || !processes().any(has_computing_thread));
         // A deadlocked program still takes cuts, so they only pause the count.
         let (is_paused, may_include_cuts) = (self.is_any_rank_held(), self.can_negotiate_cuts());
         let hang = &mut self.hang;

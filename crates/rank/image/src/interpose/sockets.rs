@@ -173,9 +173,7 @@ interpose! {
         write_parts(file, || next(file, parts, count), get_parts, |data, size| write(file, data, size))
     };
 
-    fn sendfile(target: c_int, source: c_int, offset: Pointer, size: usize) -> isize
-        = |next| copy_bytes(target, size, |size| next(target, source, offset, size));
-    fn sendfile64(target: c_int, source: c_int, offset: Pointer, size: usize) -> isize
+    fn sendfile | sendfile64(target: c_int, source: c_int, offset: Pointer, size: usize) -> isize
         = |next| copy_bytes(target, size, |size| next(target, source, offset, size));
     fn copy_file_range(source: c_int, from: Pointer, target: c_int, to: Pointer, size: usize, flags: c_uint) -> isize
         = |next| copy_bytes(target, size, |size| next(source, from, target, to, size, flags));
