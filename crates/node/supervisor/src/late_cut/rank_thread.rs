@@ -2,7 +2,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use procfs::process::Process;
+use procfs::FromBufRead;
+use procfs::process::{Process, Status};
 use respare_rank_ipc::FORCED_CUT_MARKER;
 
 use crate::rank::LocalRank;
@@ -15,7 +16,7 @@ pub(super) struct ThreadSample {
     /// The thread waits in an interruptible system call, and has no child process.
     pub is_sleeping: bool,
     pub is_running: bool,
-    /// What the thread has read and written, or 0 if the kernel does not count that.
+    /// What any thread of the process has read and written, or 0 if the kernel does not count that.
     pub io_bytes: u64,
 }
 
@@ -27,14 +28,18 @@ fn find_thread(rank: &LocalRank) -> Option<(i32, i32)> {
 
 pub(super) fn sample_thread(rank: &LocalRank) -> Option<ThreadSample> {
     let (pid, thread_id) = find_thread(rank)?;
-    let thread = Process::new(pid).ok()?.task_from_tid(thread_id).ok()?;
-    let (stat, status) = (thread.stat().ok()?, thread.status().ok()?);
+    let process = Process::new(pid).ok()?;
+    let thread = process.task_from_tid(thread_id).ok()?;
+    // The kernel can truncate the thread's name inside a UTF-8 character.
+    let status = std::fs::read(format!("/proc/{pid}/task/{thread_id}/status")).ok()?;
+    let status = Status::from_buf_read(String::from_utf8_lossy(&status).as_bytes()).ok()?;
+    let stat = thread.stat().ok()?;
     let switch_count = status.voluntary_ctxt_switches? + status.nonvoluntary_ctxt_switches?;
     Some(ThreadSample {
         activity_count: stat.utime + stat.stime + switch_count,
         is_sleeping: stat.state == 'S' && thread.children().unwrap_or_default().is_empty(),
         is_running: stat.state == 'R',
-        io_bytes: thread.io().map_or(0, |io| io.rchar + io.wchar),
+        io_bytes: process.io().map_or(0, |io| io.rchar + io.wchar),
     })
 }
 
