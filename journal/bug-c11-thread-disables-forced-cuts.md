@@ -20,9 +20,14 @@ so glibc's handler discards the supervisor's signals.
 
 ## Fix
 
-Open. The finder proposes: create and join one thread before installing the handler, or interpose `thrd_create` too. The
-threads that glibc starts for `aio_*`, `getaddrinfo_a` and `mq_notify` also bypass `pthread_create`.
+`thrd_create`, `aio_read`, `aio_write`, `aio_fsync`, `lio_listio` and `getaddrinfo_a` are followed by `refresh_handler`.
+The thread of `mq_notify` is not covered; a sleep, a poll or a cut reinstalls the handler there.
+See [the design](late-cut-design.md).
+
+## Cost
+
+One load per such call.
 
 ## Test
 
-Case `c11-thread-disables-forced-cuts`, which is expected to fail.
+Case `c11-thread-disables-forced-cuts`.

@@ -23,10 +23,17 @@ heap, without a bound. Rank 0 thus needs the state of all ranks, and its image h
 
 ## Fix
 
-Open. The finder proposes: leave long unmatched messages with their senders, whose images already hold the data: discard
-them at the receiver piece by piece and send them again after the cut, or postpone the cut above a byte limit.
-`checkpoint_wait.rs` `wait_for_checkpoint_calls` buffers in the same way.
+Before a drain, the ranks add up the incomplete sends by receiver. If a receiver has no memory for them, the cut is
+declined before any message is matched. That refusal never ends the job. Not covered: a rank that waits in
+`respare_checkpoint` for blocked senders still buffers all their messages, since they cannot reach their calls
+otherwise.
+See [the design](cut-effects-design.md).
+
+## Cost
+
+No epoch while such messages are pending; the job warns. One more sum over all ranks per drain, and up to three more
+above 16 MiB in flight. One `MPI_Type_size` per incomplete send of a derived datatype. Counted, not measured.
 
 ## Test
 
-Case `cut-buffers-all-pending-sends-at-receiver`, which is expected to fail.
+Case `cut-buffers-all-pending-sends-at-receiver`.

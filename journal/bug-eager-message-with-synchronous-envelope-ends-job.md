@@ -21,8 +21,16 @@ synchronous sends since the last cut, including the completed ones.
 
 ## Fix
 
-Open. The finder proposes: compare the ordinal of the message within its envelope, as the notices of `drain.rs` do.
+The sender counts the sends after its latest synchronous one, by envelope, and the receiver counts the unmatched
+messages after the drain. The job ends only if the synchronous message is among those. Until the first cut in a
+checkpoint call, and at a refused cut, the counts are unknown and the envelope alone decides, as before.
+See [the design](cut-effects-design.md).
+
+## Cost
+
+A hash and a lookup per send, in an epoch in which a program with checkpoint calls has sent synchronously. Counted, not
+measured.
 
 ## Test
 
-Case `eager-message-with-synchronous-envelope-ends-job`, which is expected to fail.
+Case `eager-message-with-synchronous-envelope-ends-job`.

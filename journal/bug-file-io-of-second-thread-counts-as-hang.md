@@ -21,9 +21,13 @@ has initialized MPI.
 
 ## Fix
 
-Open. The finder proposes: sample the whole process, apart from the lower half's threads. `describe_pending_cut` uses
-the same sample, so by reading a rank whose main thread waits for its computing threads is a "blocked" suspect.
+The sample of a silent rank has the I/O of its whole process.
+See [the design](hang-timers-design.md).
+
+## Cost
+
+An MPI library whose own threads read or write all the time would hide a hang outside MPI.
 
 ## Test
 
-Case `file-io-of-second-thread-counts-as-hang`, which is expected to fail.
+Case `file-io-of-second-thread-counts-as-hang`.

@@ -22,9 +22,13 @@ corrupts its heap instead, and an operation that shares a static work array with
 
 ## Fix
 
-Open. The finder proposes: ignore the forcing signal while a nonblocking or persistent collective with a user operation
-is active, and list that state in docs/mpi.md.
+A rank ignores the forcing signal while a nonblocking or persistent collective with a user operation is incomplete.
+See [the design](cut-effects-design.md).
+
+## Cost
+
+No forced cut during such a collective; the cut falls in the rank's next MPI call.
 
 ## Test
 
-Case `forced-cut-calls-user-operation-inside-malloc`, which is expected to fail.
+Case `forced-cut-calls-user-operation-inside-malloc`.

@@ -21,10 +21,13 @@ and x87 control word. The negotiation tests the active requests there, so the li
 
 ## Fix
 
-Open. The finder proposes: load the rounding, flush-to-zero and denormals-are-zero bits from the handler's `ucontext_t`
-before `layer.serve_forced_cut()`. By reading, the same applies to `MPI_Accumulate` at its target, which can also run in
-that handler.
+`serve_forced_cut` loads MXCSR and the x87 control word from the signal's context, with all exceptions masked.
+See [the design](cut-effects-design.md).
+
+## Cost
+
+Two instructions per forced cut.
 
 ## Test
 
-Case `forced-cut-reduces-with-default-rounding`, which is expected to fail.
+Case `forced-cut-reduces-with-default-rounding`.

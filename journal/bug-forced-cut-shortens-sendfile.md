@@ -22,9 +22,14 @@ sends after the suspension signal, but not these two.
 
 ## Fix
 
-Open. The finder proposes: continue them as `transfer_all` does. By reading, `splice` and large reads of `/dev/zero` or
-`/dev/urandom` end early too, and an ordinary cut does the same to the other threads of a rank.
+`sendfile`, `copy_file_range`, `getrandom` and reads of memory devices continue after a suspension, like `write`. A copy
+to a pipe and `splice` do not: a full or empty pipe shortens them anyway, and continuing could block.
+See [the design](cut-effects-design.md).
+
+## Cost
+
+One `fstat` per call that a suspension has shortened. Counted, not measured.
 
 ## Test
 
-Case `forced-cut-shortens-sendfile`, which is expected to fail.
+Case `forced-cut-shortens-sendfile`.

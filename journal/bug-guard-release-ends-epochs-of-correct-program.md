@@ -21,10 +21,14 @@ rank then enters the library's call, which stalls again, and after `MAX_RELEASE_
 
 ## Fix
 
-Open. The finder proposes: count a release only if the released rank has left its collective, and otherwise mark that
-collective as one whose guard is never released. By reading, `MPI_Alltoallv`, collective file calls and passed short
-rooted calls behave alike.
+If a released rank only blocks in the library, and no member leaves that collective, the release is not counted. After
+the rollback that rank stays in the guard of that collective.
+See [the design](late-cut-design.md).
+
+## Cost
+
+One rollback for each such collective, which discards the time since the release.
 
 ## Test
 
-Case `guard-release-ends-epochs-of-correct-program`, which is expected to fail.
+Case `guard-release-ends-epochs-of-correct-program`.

@@ -23,9 +23,14 @@ s, although the blocked rank 2 can never settle. `collective.rs` `hold_for_cut` 
 
 ## Fix
 
-Open. The finder proposes: do not count a held or frozen rank as waiting, or cap the hold below the hang timeout. Also
-stop holding while a stall is known, since by the constants those holds cost a fifth of the run time.
+A rank publishes that the negotiation holds or freezes it. `is_any_rank_held` pauses the hang detector and the timers
+for a silent rank. The holds themselves are unchanged.
+See [the design](hang-timers-design.md).
+
+## Cost
+
+Two stores per MPI call while a cut is requested. Counted, not measured.
 
 ## Test
 
-Case `held-rank-counts-as-deadlock`, which is expected to fail.
+Case `held-rank-counts-as-deadlock`.

@@ -21,10 +21,14 @@ Frequency on 4d09dfa5: 2 of 2; control 0 of 1.
 
 ## Fix
 
-Open. The finder proposes: count any bytes as progress while the ranks are inside the library's blocking collective,
-where no cut sends messages. Shared memory and RDMA have no meter at all, so there the third timeout should double again
-instead of ending the job.
+While a rank without `MPI_THREAD_MULTIPLE` is in the library's collective, no cut can be negotiated, so any TCP byte is
+progress. On transports without a meter, the third wait lasts until `--unrecoverable-timeout`.
+See [the design](hang-timers-design.md).
+
+## Cost
+
+A deadlock keeps its nodes for `--unrecoverable-timeout`, 30 minutes by default.
 
 ## Test
 
-Case `long-broadcast-ends-job-as-deadlock`, which is expected to fail.
+Case `long-broadcast-ends-job-as-deadlock`.

@@ -21,9 +21,14 @@ members that have left with members that have not arrived.
 
 ## Fix
 
-Open. The finder proposes: require a member that reports the collective as `partial_collective`, or a member that has
-not served the cut.
+Each rank publishes the latest blocking collective that it has entered on each communicator. A collective that every
+member is in or past is no stall.
+See [the design](late-cut-design.md).
+
+## Cost
+
+Four stores per blocking collective. Counted, not measured.
 
 ## Test
 
-Case `long-reduction-with-departed-sender-counts-as-stall`, which is expected to fail.
+Case `long-reduction-with-departed-sender-counts-as-stall`.

@@ -22,8 +22,13 @@ so `finish_late_cut_round` sets no guard. The repeated phase then stalls in the 
 
 ## Fix
 
-Open. The finder proposes: let `RollBackHang` guard the reported stalls, as `Remedy::RollBack` does for a suspect.
+The rollback for a hang also guards the reported stalls.
+See [the design](hang-timers-design.md).
+
+## Cost
+
+None.
 
 ## Test
 
-Case `long-step-before-allreduce-rolled-back-twice`, which is expected to fail.
+Case `long-step-before-allreduce-rolled-back-twice`.

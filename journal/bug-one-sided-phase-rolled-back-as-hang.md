@@ -22,9 +22,13 @@ reading `trusted_until` is not extended, and the rollback recurs every three epo
 
 ## Fix
 
-Open. The finder proposes: count one-sided operations like sends. That also gives them the lease check of
-`record_operation`, and makes them count in `has_communicated`.
+One-sided transfers call `record_operation`, like sends. That also checks the lease.
+See [the design](hang-timers-design.md).
+
+## Cost
+
+A counter and a check of the lease per transfer. Counted, not measured.
 
 ## Test
 
-Case `one-sided-phase-rolled-back-as-hang`, which is expected to fail.
+Case `one-sided-phase-rolled-back-as-hang`.

@@ -21,9 +21,14 @@ value reaches `History` only in a round, and no round follows the end of a phase
 
 ## Fix
 
-Open. The finder proposes: keep each worker's `longest_step` across generations, and let a spare's 0 not win the minimum
-in `merge_histories`.
+A worker keeps its longest step across generations. The value of a former spare counts only if no worker has seen the
+job's start.
+See [the design](hang-timers-design.md).
+
+## Cost
+
+None.
 
 ## Test
 
-Case `recovery-forgets-longest-step`, which is expected to fail.
+Case `recovery-forgets-longest-step`.

@@ -22,8 +22,13 @@ only repeats lost work.
 
 ## Fix
 
-Open. The finder proposes: Reset the count at a commit past the call, and never lower the timeout.
+The timeout never decreases, and a series of hangs ends only with an epoch that follows four timeouts of progress.
+See [the design](hang-timers-design.md).
+
+## Cost
+
+After two hangs, later ones are detected after 60 failure timeouts instead of 15.
 
 ## Test
 
-Case `slow-mpi-call-timeout-reset-ends-job`, which is expected to fail.
+Case `slow-mpi-call-timeout-reset-ends-job`.

@@ -22,10 +22,14 @@ as communication.
 
 ## Fix
 
-Open. The finder proposes: roll back for a stall after the quiet delay also if a rank that is behind has served the cut.
-The same holds for the 301st `MPI_Allreduce` beside a rank that works between calls of `MPI_Iprobe` (one run: no epoch
-in 45 s), and by reading beside MPI-IO reads and passive-target windows.
+After the quiet delay, a stall gets its rollback and guard whatever the other ranks do. A member that has left the
+collective counts as arrived, so a long rooted collective causes none.
+See [the design](late-cut-design.md).
+
+## Cost
+
+A deadlock with a partly entered collective has one more rollback.
 
 ## Test
 
-Case `stall-beside-independent-file-io-saves-no-epoch`, which is expected to fail.
+Case `stall-beside-independent-file-io-saves-no-epoch`.

@@ -21,9 +21,14 @@ keeps those epochs from resetting the count of restarts.
 
 ## Fix
 
-Open. The finder proposes: do not count the time in which a rank waits or polls in MPI; `hang/mod.rs` already covers the
-case that all ranks wait. Otherwise document that the timeout must exceed the longest wait of any rank.
+Under images, the step timeout runs only while a rank is outside MPI. If all ranks wait or poll, the hang detector
+applies the same timeout.
+See [the design](hang-timers-design.md).
+
+## Cost
+
+A rank that waits for ever beside ranks that work is no longer restarted; it cannot be told from an idle one.
 
 ## Test
 
-Case `step-timeout-ends-job-with-idle-rank`, which is expected to fail.
+Case `step-timeout-ends-job-with-idle-rank`.

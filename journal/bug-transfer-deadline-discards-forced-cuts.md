@@ -23,10 +23,14 @@ resets it after each quick epoch, so this recurs in every long phase.
 
 ## Fix
 
-Open. The finder proposes: start the deadline when the first worker reports its snapshot. A stall, a slow rank, and the
-epoch of a drain or a take-over pass the same deadline; one run with a rank that polls every 7 s lost its first cut in
-this way.
+The deadline begins with the first worker's snapshot, or two checkpoint intervals after the choice of the cut. A forced
+cut is due after one.
+See [the design](late-cut-design.md).
+
+## Cost
+
+An epoch in which no worker ever answers is aborted two intervals later.
 
 ## Test
 
-Case `transfer-deadline-discards-forced-cuts`, which is expected to fail.
+Case `transfer-deadline-discards-forced-cuts`.

@@ -21,10 +21,13 @@ its hang would not be detected either.
 
 ## Fix
 
-Open. The finder proposes: parse /proc as bytes. Other strict parsers: mountinfo() in
-core/shard/src/available_memory.rs, where one mount point that is not UTF-8 hides all cgroup limits; maps() in
-supervisor/src/interception.rs and staging's saved_progress.rs; status() in tools/cli/src/run.
+`sample_thread` reads the thread's status as bytes. The other strict parsers that the cause names are unchanged.
+See [the design](late-cut-design.md).
+
+## Cost
+
+None.
 
 ## Test
 
-Case `truncated-process-name-prevents-forced-cuts`, which is expected to fail.
+Case `truncated-process-name-prevents-forced-cuts`.

@@ -22,9 +22,14 @@ sleeps between its polls, or waits for a child process, is not seen.
 
 ## Fix
 
-Open. The finder proposes: count an upper-half thread that is outside MPI and has run, done I/O or has a child since the
-previous tick. At least do not end the job while such a thread exists.
+The third wait in a row causes a warning, and ends the job only once it has lasted for `--unrecoverable-timeout`. A
+program that waits longer in this way must raise that option or set `--step-timeout`.
+See [the design](hang-timers-design.md).
+
+## Cost
+
+Two rollbacks remain. A deadlock keeps its nodes for 30 minutes by default.
 
 ## Test
 
-Case `waiting-thread-ends-job-as-deadlock`, which is expected to fail.
+Case `waiting-thread-ends-job-as-deadlock`.

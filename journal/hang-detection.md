@@ -16,7 +16,7 @@ the last one joins. In a second allgather each reports whether it has waited eve
 instant. A rank with a second running thread counts as computing.
 
 The first timeout is 15 failure timeouts, 30 s by default. It doubles with each hang, so that a slow collective
-eventually gets its time. The third hang in a row ends the job with a diagnosis. These factors are choices, not
+eventually gets its time. The third hang in a row ends the job with a diagnosis, after [a longer wait](hang-timers-design.md). These factors are choices, not
 measurements.
 
 ## A long transfer
