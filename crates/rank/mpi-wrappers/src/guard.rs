@@ -107,8 +107,9 @@ pub(crate) fn report_blocking(state: &mut State, handle: Handle, is_blocking: bo
 /// Returns whether the rank may leave the guard of the next collective of `handle` before all members have arrived.
 pub(crate) fn is_released(state: &State, handle: Handle) -> bool {
     let (shared, latest) = (get_late_cut_state(), identify_collective(state, handle));
+    // The barrier of the guard counts too, once it ends.
     shared.are_guards_released.load(Acquire)
-        && shared.pinned_collectives.find_count(latest.communicator_id) != Some(latest.count + 1)
+        && shared.pinned_collectives.find_count(latest.communicator_id) != Some(latest.count + 2)
 }
 
 /// Follows progress on `sequence`. The rank may make no further call that would report it.
