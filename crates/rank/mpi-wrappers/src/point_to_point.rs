@@ -10,8 +10,9 @@ use crate::call_real;
 use crate::communicator::{self, INTERNAL};
 use crate::completion::{wait_for_matching, wait_for_request};
 use crate::cut::enter_communication;
+use crate::drain::count_bytes;
 use crate::function::{Error, Function, Outcome};
-use crate::handle_table::VIRTUAL_HANDLES;
+use crate::handle_table::{VIRTUAL_HANDLES, is_virtual};
 use crate::packing::{self, PackedLayout};
 use crate::predefined::Predefined;
 use crate::probe;
@@ -52,8 +53,11 @@ pub struct Traffic {
     receive_count: u64,
     /// The world rank and the key of each message with `ARRIVAL_TAG` that no wait has consumed.
     pub arrivals: BTreeSet<(i32, Box<[u8]>)>,
-    /// Their hashes, since the last cut in a checkpoint call.
-    pub synchronous_envelopes: BTreeSet<u64>,
+    /// By the hash of the envelope, since the last cut in a checkpoint call: the number of sends after
+    /// the latest synchronous one.
+    pub synchronous_envelopes: BTreeMap<u64, u64>,
+    /// Until then those numbers stay 0, so that a program without checkpoint calls does not pay for them.
+    pub has_checkpoint_cut: bool,
     /// By communicator, peer and tag. An entry exists while it has an incomplete synchronous send.
     pub envelopes: BTreeMap<(Handle, i32, i32), EnvelopeCounts>,
     /// The address and size that the application has attached. Buffered sends have their own copy.
@@ -227,6 +231,8 @@ fn start_send(
     respare_image::record_operation();
     if mode == Mode::Synchronous {
         crate::checkpoint_wait::record_synchronous_send(state, communicator, peer, tag);
+    } else if state.traffic.has_checkpoint_cut && !state.traffic.synchronous_envelopes.is_empty() {
+        crate::checkpoint_wait::record_later_send(state, communicator, peer, tag);
     }
     let envelopes = &mut state.traffic.envelopes;
     let mut ordinal = 0;
@@ -245,7 +251,17 @@ fn start_send(
         Err(real) => {
             state.retain(Kind::Communicator, communicator);
             let (is_buffered, copy) = (mode == Mode::Buffered, Box::default());
+            // The application can free a derived datatype before the send completes.
+            let (count, datatype) = match is_virtual(transfer.datatype) {
+                true => (
+                    count_bytes(state, transfer.count, transfer.datatype),
+                    Predefined::Byte.get_handle(),
+                ),
+                false => (transfer.count, transfer.datatype),
+            };
             let send = Send {
+                count,
+                datatype,
                 communicator,
                 peer,
                 tag,
