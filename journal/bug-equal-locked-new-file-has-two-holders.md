@@ -21,8 +21,12 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: At the seal, add `EventKind::ClaimName` for each new name with a live exclusive lock.
+At a seal, each new name with a live exclusive lock gets the event `ClaimName`, as an exclusive creation does.
+
+## Cost
+
+One more read of `fdinfo` per locked descriptor and seal. Counted.
 
 ## Test
 
-Case `equal-locked-new-file-has-two-holders`, which is expected to fail.
+Case `equal-locked-new-file-has-two-holders`.

@@ -21,9 +21,14 @@ may_use_images`, and `--snapshot regions` sets neither (inferred).
 
 ## Fix
 
-Open. The finder proposes: Add the entry for a wrapper's change before the first checkpoint call in every mode.
-`find_history` has the same condition.
+Before the first checkpoint call, the removal or truncation of an existing temporary file gets an undo entry in every mode, and
+`switch_to_regions` keeps it like that of a creation. Appends and updates still get none: other processes can share such a file,
+and Fortran opens inputs for writing.
+
+## Cost
+
+One copy of each such file, within the limits for changes before `MPI_Init`. Counted.
 
 ## Test
 
-Case `explicit-regions-keep-wrappers-temporary-removal`, which is expected to fail.
+Case `explicit-regions-keep-wrappers-temporary-removal`.

@@ -20,9 +20,13 @@ so no later update tries again.
 
 ## Fix
 
-Open. The finder proposes: Accept only `ENOSYS` and `EOPNOTSUPP`, and pass other errors to the program or treat them as
-an outage. Record locks take the same path.
+A failed lock counts as held only where the file has no such lock. After any other error the agent tries again for 2 s, and then
+the program gets `ENOLCK`.
+
+## Cost
+
+None without an error.
 
 ## Test
 
-Case `failed-flock-counts-as-held`, which is expected to fail.
+Case `failed-flock-counts-as-held`.

@@ -21,8 +21,13 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Store the claim in the name's `History`, outside the journal.
+An overflow keeps the `ClaimName` events. A claimed name that the epoch has not removed was absent at its start, so the publisher
+checks it as without an overflow. A field in `History` was rejected, since it would change the stored plans.
+
+## Cost
+
+One event per exclusive creation after an overflow. Counted.
 
 ## Test
 
-Case `journal-overflow-drops-exclusive-creation`, which is expected to fail.
+Case `journal-overflow-drops-exclusive-creation`.

@@ -24,9 +24,12 @@ over the file.
 
 ## Fix
 
-Open. The finder proposes: Turn `Some(false)` into `None` wherever `is_shareable` holds, and check every caller of
-`has_writer` and `has_holder`.
+A granted lease means "unknown" on every file system that several hosts can share. All callers already handle that answer for NFS.
+
+## Cost
+
+On such file systems, rewrites of up to 1 MiB are in place, and a temporary file is rolled back by name, as on NFS.
 
 ## Test
 
-Case `lustre-rewrite-detaches-remote-writer`, which is expected to fail.
+Case `lustre-rewrite-detaches-remote-writer`.

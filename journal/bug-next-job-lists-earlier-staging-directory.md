@@ -22,10 +22,13 @@ the current job's id.
 
 ## Fix
 
-Open. The finder proposes: Hide every name of the form `.respare-JOB`, as `.respare` is hidden for all jobs. By the
-code, a job beside a running one sees that job's directory too, and its `tar`, `mv` or `rm -r` reaches the other job's
-unpublished files (O14).
+Listings and lookups hide the `.respare-JOB` of every job (`is_anchor_entry_name`). A directory outside the launch directory is
+searched for one when the program opens it through the agent.
+
+## Cost
+
+One more listing per `open` of such a directory. Counted.
 
 ## Test
 
-Case `next-job-lists-earlier-staging-directory`, which is expected to fail.
+Case `next-job-lists-earlier-staging-directory`.

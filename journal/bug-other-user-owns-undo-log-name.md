@@ -21,10 +21,18 @@ error.
 
 ## Fix
 
-Open. The finder proposes: derive each directory's name from the job's secret, its root and the host. By the code,
-preload/staging/src/writes/append_log.rs opens $TMPDIR/.respare-undo-JOB/links/KEY without any check of the owner, and
-writes copies of appended bytes to it (not run).
+The log in a directory takes the first of `.respare-undo-JOB`, `.respare-undo-JOB-1` and so on that no other user owns. A rollback
+and the job's end search for all of them, since that user can release a name. The preloaded library uses no links in another
+user's directory.
+
+A name derived from the job's secret was rejected: hosts that share a directory must agree on it, so a user could still read it on
+one host and take it on another.
+
+## Cost
+
+One `lstat` per use of an undo entry, one listing of each temporary directory per launch of a rank, and two system calls per
+logged write to a temporary file. Counted.
 
 ## Test
 
-Case `other-user-owns-undo-log-name`, which is expected to fail.
+Case `other-user-owns-undo-log-name`.

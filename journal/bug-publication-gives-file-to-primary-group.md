@@ -21,9 +21,15 @@ permissions; copy_inherited_attributes ignores the same error for a staged direc
 
 ## Fix
 
-Open. The finder proposes: if the group cannot be set, update the existing file in place, and create a new one's copy in
-the target directory, where it inherits the group. Otherwise remove the group's permissions and warn.
+A working copy cannot get a group that the user may not give (`EPERM`, or `EINVAL` in a user namespace). The publisher then keeps
+the inode of an existing file, and creates a new entry of a setgid directory in a staging directory below that one, where it
+inherits the group (`publisher/src/foreign_groups.rs`).
+
+## Cost
+
+Such files are written twice. Until its publication the program sees its default group on such a file, and its own `chgrp` from a
+foreign to that group is not published.
 
 ## Test
 
-Case `publication-gives-file-to-primary-group`, which is expected to fail.
+Case `publication-gives-file-to-primary-group`.

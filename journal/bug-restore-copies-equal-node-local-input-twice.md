@@ -24,9 +24,12 @@ the original as a third one on the same file system.
 
 ## Fix
 
-Open. The finder proposes: keep a file with equal bytes, and set or emulate its time. Keep a replaced original by a
-rename or a hard link instead of a copy. Report a full temporary directory as that node's fault, not as an outage.
+`create_named` keeps a file with equal bytes and mode, and sets its time with a call that the agent does not record.
+
+## Cost
+
+A restore reads an existing file of equal size even if its time differs. Not measured.
 
 ## Test
 
-Case `restore-copies-equal-node-local-input-twice`, which is expected to fail.
+Case `restore-copies-equal-node-local-input-twice`.

@@ -21,9 +21,16 @@ over the file, which the sticky bit forbids (inferred from the message).
 
 ## Fix
 
-Open. The finder proposes: truncate and rewrite such a file in place, or refuse its first write. scratch/restore.rs,
-create_named, replaces a file by a rename too.
+The kernel grants a lease only to a file's owner, so `has_writer` could not tell whether a lost rank still holds it. For another
+user's file on a local file system, `has_job_writer` inspects the job's processes instead, and the rollback is in place. Such a
+file gets a version up to an eighth of the free space.
+
+Overwriting it in place from an image was rejected: on another host, that name is another file of that user.
+
+## Cost
+
+Two scans of `/proc` per such file and rollback. Counted.
 
 ## Test
 
-Case `rollback-of-other-users-temporary-file-ends-job`, which is expected to fail.
+Case `rollback-of-other-users-temporary-file-ends-job`.

@@ -20,9 +20,14 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Stop if the job has changed the file since the epoch and it has several links. An append
-could be undone by a truncation, without a copy.
+A version without a copy holds the file's revision. If the file has several names and has changed since, the rollback ends the job
+and names it (`InodeHistory::check_uncopied_version`). Without a copy, no restore can give the other names the saved content in
+general.
+
+## Cost
+
+Such a job stops instead of finishing with a wrong second name, also where a truncation could have undone its appends.
 
 ## Test
 
-Case `rollback-splits-large-temporary-hard-link`, which is expected to fail.
+Case `rollback-splits-large-temporary-hard-link`.

@@ -21,9 +21,13 @@ punches the holes only after the last step of that name.
 
 ## Fix
 
-Open. The finder proposes: Extend the file over a hole with `ftruncate`, or punch each hole as it is written. By the
-code the zeros stay for good where `fallocate` cannot punch, as on NFS 3 and 4.1.
+`patch_file` extends the file with `ftruncate` over each block that is a hole in the sealed content, and reads it back to detect
+another writer (`Appender::append_hole`).
+
+## Cost
+
+One `ftruncate` and one read per 64 KiB of a hole, in place of a write. Counted.
 
 ## Test
 
-Case `sparse-extension-fills-disk`, which is expected to fail.
+Case `sparse-extension-fills-disk`.

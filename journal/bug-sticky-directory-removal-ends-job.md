@@ -21,10 +21,13 @@ permission, not the sticky bit's rule of ownership.
 
 ## Fix
 
-Open. The finder proposes: refuse the removal, the rename and the replacement with EPERM. chmod and utimensat with a
-time on another user's file or directory, and a link to one under fs.protected_hardlinks, also succeed in the job where
-a plain run gets EPERM (seen once each).
+`check_sticky_bit` refuses the removal, the rename and the replacement with `EPERM`. A `chmod` or `utimensat` of another user's
+file still succeeds in the job, and is not published.
+
+## Cost
+
+One lookup of the parent per removal or rename, unless the user is root. Counted.
 
 ## Test
 
-Case `sticky-directory-removal-ends-job`, which is expected to fail.
+Case `sticky-directory-removal-ends-job`.

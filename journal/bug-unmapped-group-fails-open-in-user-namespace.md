@@ -21,9 +21,12 @@ group as 65534, and fchown to it gives EINVAL (inferred).
 
 ## Fix
 
-Open. The finder proposes: treat EINVAL like EPERM, but keep the group as publication-gives-file-to-primary-group
-describes. ACLs with unmapped ids probably fail likewise.
+See [bug-publication-gives-file-to-primary-group.md](bug-publication-gives-file-to-primary-group.md).
+
+## Cost
+
+Such files are updated in place.
 
 ## Test
 
-Case `unmapped-group-fails-open-in-user-namespace`, which is expected to fail.
+Case `unmapped-group-fails-open-in-user-namespace`.

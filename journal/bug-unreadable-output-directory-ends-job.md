@@ -21,8 +21,12 @@ owner; durability.rs, sync_path_if_present, does not tolerate EACCES.
 
 ## Fix
 
-Open. The finder proposes: use syncfs, or sync only the file, if the directory cannot be opened.
+`sync_path` uses `syncfs` for a directory that it may not open.
+
+## Cost
+
+One sync of the file system per publication into such a directory. Not measured.
 
 ## Test
 
-Case `unreadable-output-directory-ends-job`, which is expected to fail.
+Case `unreadable-output-directory-ends-job`.

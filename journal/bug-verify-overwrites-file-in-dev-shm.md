@@ -21,9 +21,12 @@ save_originals skips the other unstaged directories.
 
 ## Fix
 
-Open. The finder proposes: Save existing regular files in /dev/shm, --ram-directory and the caches too;
-is_newer_than_store already excludes MPI's new segments.
+`find_user_path` also returns every path at which images save files.
+
+## Cost
+
+`verify` copies the existing files that a run changes in `/dev/shm`, `/run` and the caches.
 
 ## Test
 
-Case `verify-overwrites-file-in-dev-shm`, which is expected to fail.
+Case `verify-overwrites-file-in-dev-shm`.

@@ -20,9 +20,13 @@ node/staging/src/originals.rs, is_newer_than_store takes a file with a later `st
 
 ## Fix
 
-Open. The finder proposes: Also treat a file as old if its modification time precedes the store, or record the names
-that the runs create and save all others.
+Without a birth time, a file counts as the user's if its modification time precedes the store, unless a run has created its name.
+Those names get a marker, since `cp -p` and `tar` give new files old times.
+
+## Cost
+
+One marker per new name on such a file system. Counted.
 
 ## Test
 
-Case `verify-overwrites-file-without-birth-time`, which is expected to fail.
+Case `verify-overwrites-file-without-birth-time`.

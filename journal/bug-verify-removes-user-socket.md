@@ -19,10 +19,14 @@ The `unlink` of a socket is not staged (inferred from the result; the same happe
 
 ## Fix
 
-Open. The finder proposes: Hide the socket with a tombstone. In temporary and unprotected directories,
-node/staging/src/originals.rs, copy_original skips FIFOs and sockets, which were lost too, and a replaced name came back
-without its other hard link and its owner.
+The store keeps a hard link to a socket or FIFO that a run removes or replaces, beside it if the store is on another file system,
+and links it back after the run. Its listener then has its name again. A tombstone was rejected, since `bind` is not staged and
+would fail.
+
+## Cost
+
+The name is absent, or the program's, during each run.
 
 ## Test
 
-Case `verify-removes-user-socket`, which is expected to fail.
+Case `verify-removes-user-socket`.

@@ -57,6 +57,22 @@ impl<'a> Appender<'a> {
         append().context("append to", self.path)
     }
 
+    /// Like [`Self::append_bytes`] for `zeros`, which take no space.
+    pub fn append_hole(&mut self, offset: u64, zeros: &[u8]) -> Result<bool> {
+        let append = || {
+            let (length, end) = (self.file.metadata()?.len(), offset + zeros.len() as u64);
+            if length != offset.max(self.initial_length) {
+                return Ok(false);
+            } else if length < end {
+                self.file.set_len(end)?;
+            }
+            let mut actual = vec![0; zeros.len()];
+            reopen_handle(self.handle, false)?.read_exact_at(&mut actual, offset)?;
+            io::Result::Ok(actual == zeros)
+        };
+        append().context("append to", self.path)
+    }
+
     /// Returns whether the file has `bytes` at `offset`, after filling the holes that an NFS client
     /// leaves when it fails with unwritten pages. It writes equal bytes too, since after a failed sync
     /// only the page cache may have them.

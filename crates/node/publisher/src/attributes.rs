@@ -54,7 +54,7 @@ impl Attributes {
         let current = Self::from_metadata(&file.metadata()?);
         // The copy of another user's file can have a group that this user cannot give.
         if current.group_id != self.group_id {
-            fchown(file, None, Some(self.group_id)).tolerate(ErrorKind::PermissionDenied)?;
+            change_group(file, self.group_id)?;
         }
         if current.mode != self.mode || current.group_id != self.group_id {
             file.set_permissions(Permissions::from_mode(self.mode))?;
@@ -75,6 +75,12 @@ impl Attributes {
         let mut parse_number = || words.next()?.parse().ok();
         Some(Self { mode, group_id, modified: parse_number().zip(parse_number()) })
     }
+}
+
+/// Returns `false` if the user may not give that group, or it is not mapped in this user namespace.
+pub(crate) fn change_group(file: &File, group_id: u32) -> io::Result<bool> {
+    let result = fchown(file, None, Some(group_id)).tolerate(ErrorKind::PermissionDenied);
+    Ok(result.tolerate(ErrorKind::InvalidInput)?.flatten().is_some())
 }
 
 /// Returns the argument of `utimensat` that sets only the modification time.

@@ -27,8 +27,8 @@
 //! layout. Its files are published in the launch directory.
 
 use std::fs::{self, Metadata, Permissions};
-use std::io::ErrorKind;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 pub use respare_output_client::name::STDOUT_DIRECTORY;
@@ -305,7 +305,25 @@ pub fn remove_tree_if_present(path: &Path) -> Result<()> {
 
 /// Writes the content of a file, or the entries of a directory, to stable storage.
 pub fn sync_path(path: &Path) -> Result<()> {
-    open_for_reading(path).and_then(|file| file.sync_all()).context("sync", path)
+    let result = match open_for_reading(path) {
+        // The user may write another user's directory, but not list it.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied && path.is_dir() => {
+            sync_file_system(path)
+        }
+        result => result.and_then(|file| file.sync_all()),
+    };
+    result.context("sync", path)
+}
+
+fn sync_file_system(path: &Path) -> io::Result<()> {
+    let ancestor = path.ancestors().find_map(|ancestor| fs::File::open(ancestor).ok());
+    match ancestor {
+        Some(ancestor) if ancestor.metadata()?.dev() == path.metadata()?.dev() => {
+            rustix::fs::syncfs(ancestor)?
+        }
+        _ => rustix::fs::sync(),
+    }
+    Ok(())
 }
 
 pub fn report_damage(path: &Path, reason: impl Into<String>) -> OutputError {

@@ -147,7 +147,9 @@ impl PublishingLock {
         // A consumer can have taken the directory. An error would repeat this step, and create it again.
         let metadata = path.metadata().tolerate(ErrorKind::NotFound).context("inspect", &path)?;
         let Some(metadata) = metadata else { return Ok(()) };
-        let mut merged = attributes.merge_changes(base, &metadata);
+        let merged = attributes.merge_changes(base, &metadata);
+        let mut merged =
+            self.directory.keep_foreign_group(merged, &metadata).context("inspect", &path)?;
         merged.mode = merged.mode & !OWNER_PERMISSIONS | attributes.mode & OWNER_PERMISSIONS;
         self.make_directory_writable(name)?;
         // This fails if the lock is lost.

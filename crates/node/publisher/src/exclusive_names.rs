@@ -23,13 +23,18 @@ pub(crate) struct ExclusiveNames<'a> {
     names: BTreeSet<&'a OutputName>,
     /// Those of `names` that had no entry at the start of the epoch.
     absent_names: BTreeSet<&'a OutputName>,
+    has_overflowed: bool,
 }
 
 impl<'a> ExclusiveNames<'a> {
     pub fn new(epoch: Epoch, journal: &'a Journal) -> Self {
         let names = BTreeSet::from_iter(journal.list_exclusive_names());
         let mut first_events = BTreeMap::new();
-        for event in journal.events.iter().filter(|event| names.contains(&event.name)) {
+        for event in journal
+            .events
+            .iter()
+            .filter(|event| !event.kind.is_claim() && names.contains(&event.name))
+        {
             let first = first_events.entry(&event.name).or_insert(event);
             if event.position < first.position {
                 *first = event;
@@ -39,7 +44,12 @@ impl<'a> ExclusiveNames<'a> {
             !journal.has_overflowed
                 && matches!(event.kind, EventKind::Create { is_absent: true, .. })
         });
-        Self { epoch, names, absent_names: first_events.into_keys().collect() }
+        Self {
+            epoch,
+            names,
+            absent_names: first_events.into_keys().collect(),
+            has_overflowed: journal.has_overflowed,
+        }
     }
 
     pub fn contains(&self, name: &OutputName) -> bool {
@@ -52,9 +62,13 @@ impl ChangeWriter<'_> {
     /// created too. Returns whether `change` is to be skipped, since it would only remove that process's entry.
     pub(crate) fn check_exclusive_name(&self, change: &Change, entry: &Metadata) -> Result<bool> {
         let Change { name, kind, .. } = change;
+        let was_absent = match self.exclusive_names.has_overflowed {
+            true => self.exclusive_names.contains(name) && !self.revisions[name].is_unlinked,
+            false => self.exclusive_names.absent_names.contains(name),
+        };
         if self.previous_step.is_some()
             || self.saved_at.is_some()
-            || !self.exclusive_names.absent_names.contains(name)
+            || !was_absent
             // The step of one of its entries can have created a directory.
             || self.checked_directories.contains(name)
             || entry.is_dir() && self.lock.may_repeat_changes

@@ -16,7 +16,7 @@ use crate::error::{IoContext, IoTolerance, Result};
 use crate::file_copy::is_sparse;
 use crate::other_writers::has_writer;
 use crate::publisher::reach_fault_point;
-use crate::record::Change;
+use crate::record::{Change, Content};
 use crate::revision::Revision;
 
 /// The smallest hole on common file systems.
@@ -67,6 +67,30 @@ pub fn write_around_holes(
 }
 
 impl ChangeWriter<'_> {
+    /// Lists the ranges of the published file in which `content` has holes, in ascending order.
+    pub(crate) fn list_content_holes(&self, content: &Content) -> Result<Vec<Range<u64>>> {
+        let Some(file_name) = content.get_file_name() else { return Ok(Vec::new()) };
+        let sealed_path = self.directory.get_sealed_path().join(file_name);
+        // The reader of the content reports its absence.
+        let result = open_for_reading(&sealed_path).tolerate(ErrorKind::NotFound);
+        let Some(sealed) = result.context("open", &sealed_path)? else { return Ok(Vec::new()) };
+        if !is_sparse(&sealed.metadata().context("inspect", &sealed_path)?) {
+            return Ok(Vec::new());
+        }
+        let (mut ranges, mut position) = (Vec::<Range<u64>>::new(), 0);
+        for extent in &content.extents {
+            let holes = list_holes(&sealed, position..position + extent.length);
+            for hole in holes.context("read", &sealed_path)? {
+                let start = extent.offset + hole.start;
+                let start =
+                    ranges.pop_if(|last| last.end == start).map_or(start, |last| last.start);
+                ranges.push(start..extent.offset + hole.end);
+            }
+            position += extent.length;
+        }
+        Ok(ranges)
+    }
+
     /// Call it once the published file has the content of `change`.
     pub(crate) fn publish_holes(&self, Change { name, kind, .. }: &Change) -> Result<()> {
         let Some(content) = kind.get_content() else { return Ok(()) };
@@ -93,17 +117,7 @@ impl ChangeWriter<'_> {
         {
             return Ok(());
         }
-        let (mut ranges, mut position) = (Vec::<Range<u64>>::new(), 0);
-        for extent in &content.extents {
-            let holes = list_holes(&sealed, position..position + extent.length);
-            for hole in holes.context("read", &sealed_path)? {
-                let start = extent.offset + hole.start;
-                let start =
-                    ranges.pop_if(|last| last.end == start).map_or(start, |last| last.start);
-                ranges.push(start..extent.offset + hole.end);
-            }
-            position += extent.length;
-        }
+        let mut ranges = self.list_content_holes(content)?;
         let Some(last_range) = ranges.last_mut() else { return Ok(()) };
         // Only a range that reaches the end of the last page frees it, but another writer may append there.
         if last_range.end == metadata.len() && has_writer(&path) == Some(false) {

@@ -17,6 +17,11 @@ use crate::name::OutputName;
 /// The permissions of a directory that all other users can list and enter.
 const PUBLIC_PERMISSIONS: u32 = 0o055;
 
+fn remove_permissions(path: &Path, permissions: u32) -> Result<()> {
+    let mode = path.metadata().context("inspect", path)?.mode() & !permissions;
+    fs::set_permissions(path, Permissions::from_mode(mode)).context("change", path)
+}
+
 impl OutputDirectory {
     /// Gives the new directory `twin` the group, ACL and mode of the input directory `name`, unless that is
     /// public.
@@ -27,9 +32,7 @@ impl OutputDirectory {
         let record = match LaunchRecord::read(&self.staging) {
             // A member of the group completes the publication; see `group_access`.
             Err(error) if error.get_io_kind() == Some(ErrorKind::PermissionDenied) => {
-                let mode = twin.metadata().context("inspect", twin)?.mode() & !libc::S_IRWXO;
-                return fs::set_permissions(twin, Permissions::from_mode(mode))
-                    .context("change", twin);
+                return remove_permissions(twin, libc::S_IRWXO);
             }
             result => result?,
         };
@@ -42,6 +45,11 @@ impl OutputDirectory {
         };
         let extended_attributes = ExtendedAttributes::read(&input).context("inspect", &input)?;
         let attributes = Attributes::from_metadata(&metadata);
-        apply_open_attributes(twin, &attributes, Some(&extended_attributes)).context("change", twin)
+        apply_open_attributes(twin, &attributes, Some(&extended_attributes))
+            .context("change", twin)?;
+        match twin.metadata().context("inspect", twin)?.gid() == metadata.gid() {
+            true => Ok(()),
+            false => remove_permissions(twin, libc::S_IRWXG),
+        }
     }
 }

@@ -17,7 +17,7 @@ use crate::record::ChangeKind;
 pub struct Journal {
     /// In the order in which the worker has served the calls.
     pub events: Vec<Event>,
-    /// Whether the worker has discarded `events`, because they exceeded its limits.
+    /// Whether the worker has discarded all `events` but the claims, because they exceeded its limits.
     pub has_overflowed: bool,
     /// From the first event to the seal.
     pub duration: Duration,
@@ -74,13 +74,26 @@ pub enum EventKind {
     },
     /// The same for bytes that were not saved.
     UnsavedOverwrite,
-    /// The preceding `Create` has had `O_EXCL`, so an empty file can be a lock.
+    /// The last `Create` has had `O_EXCL`, or its file is locked at the seal, so an empty file can be a lock.
     ClaimName,
+}
+
+impl EventKind {
+    pub fn is_claim(&self) -> bool {
+        matches!(self, Self::ClaimName)
+    }
 }
 
 impl Journal {
     pub fn is_empty(&self) -> bool {
         self.events.is_empty() && !self.has_overflowed
+    }
+
+    /// Returns the events that this discards.
+    pub fn record_overflow(&mut self) -> Self {
+        self.has_overflowed = true;
+        let events = self.events.extract_if(.., |event| !event.kind.is_claim()).collect();
+        Self { events, ..Self::default() }
     }
 
     /// Adds the events of another worker.
@@ -92,7 +105,7 @@ impl Journal {
 
     /// Lists the files that the program has created with `O_EXCL`.
     pub fn list_exclusive_names(&self) -> impl Iterator<Item = &OutputName> {
-        let events = self.events.iter().filter(|event| matches!(event.kind, EventKind::ClaimName));
+        let events = self.events.iter().filter(|event| event.kind.is_claim());
         events.map(|event| &event.name)
     }
 

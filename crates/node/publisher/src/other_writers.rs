@@ -11,6 +11,7 @@ use std::path::Path;
 use crate::attributes::copy_file;
 use crate::directory::{OutputDirectory, generate_unique_name, rename_path, report_damage};
 use crate::error::{IoContext, OutputError};
+use crate::file_system::is_on_shareable_file_system;
 
 /// With its suffix, the name of a kept file fits into `NAME_MAX`.
 const MAX_KEPT_NAME_BYTES: usize = 228;
@@ -46,7 +47,8 @@ fn is_lease_refused(path: &Path, lease_type: i32) -> Option<bool> {
     // An `open` during the lease sends a signal. Unlike SIGIO, SIGURG is ignored by default.
     if run_command(F_SETSIG, libc::SIGURG) && run_command(libc::F_SETLEASE, lease_type) {
         run_command(libc::F_SETLEASE, libc::F_UNLCK);
-        return Some(false);
+        // The client of a cluster file system can grant it although another host has the file open.
+        return (!is_on_shareable_file_system(&file).ok()?).then_some(false);
     }
     (io::Error::last_os_error().kind() == ErrorKind::WouldBlock).then_some(true)
 }

@@ -116,14 +116,22 @@ impl ChangeWriter<'_> {
             let is_extended = length > previous_length;
             let mut is_sole_writer =
                 initial_length <= previous_length || is_repeated && is_extended;
+            let holes = self.list_content_holes(content)?;
             // Appended records precede the header that counts them.
             let is_appended = |extent: &Extent| extent.offset + extent.length > previous_length;
             read_verified(self.directory, path, content, is_appended, |offset, bytes| {
                 self.lock.check_held(&mut last_check_time)?;
                 reach_fault_point()?;
                 let old_count = previous_length.saturating_sub(offset);
+                let (start, bytes) = (offset + old_count, &bytes[old_count as usize..]);
+                let hole = holes.get(holes.partition_point(|hole| hole.end <= start));
+                let is_hole = hole
+                    .is_some_and(|it| it.start <= start && start + bytes.len() as u64 <= it.end);
                 is_sole_writer = is_sole_writer
-                    && appender.append_bytes(offset + old_count, &bytes[old_count as usize..])?;
+                    && match is_hole {
+                        true => appender.append_hole(start, bytes)?,
+                        false => appender.append_bytes(start, bytes)?,
+                    };
                 Ok(())
             })?;
             // A change of only the attributes discards no bytes of another writer.
@@ -150,6 +158,8 @@ impl ChangeWriter<'_> {
                 self.lock.record_rewrite(path)?;
             }
             let attributes = attributes.merge_changes(self.get_base_attributes(change), &metadata);
+            let attributes =
+                self.directory.keep_foreign_group(attributes, &metadata).context("write", path)?;
             // Only its owner can set the attributes of a file that others may write.
             if attributes
                 .apply(&file)

@@ -71,7 +71,7 @@ pub struct PublishingLock {
 #[derive(PartialEq, Eq, Hash)]
 enum WorkScope {
     Mount(MountId),
-    /// A project quota forbids renames between the directories of one mount.
+    /// A project quota forbids renames between the directories of one mount. Also see `foreign_groups`.
     Directory(PathBuf),
 }
 
@@ -232,7 +232,13 @@ impl PublishingLock {
     /// Returns a new path on the mount of `path`. It stops resolving when another node takes the lock.
     pub fn generate_temporary_path(&self, path: &Path) -> Result<PathBuf> {
         let parent = path.parent().unwrap_or(path);
-        self.generate_path_in(WorkScope::Mount(find_mount(parent)?), parent)
+        let directory = find_real_directory(parent);
+        let result = self.directory.passes_foreign_group(directory);
+        let scope = match result.context("inspect", directory)? {
+            true => WorkScope::Directory(directory.into()),
+            false => WorkScope::Mount(find_mount(parent)?),
+        };
+        self.generate_path_in(scope, parent)
     }
 
     /// Calls `operation`, which renames between `path` and a temporary path: `prepared` or a new one.

@@ -86,7 +86,8 @@ pub struct Versions<'a> {
 impl<'a> Versions<'a> {
     /// `changes` and `journal` are those of all workers in one epoch.
     pub fn reconstruct(changes: &'a [Change], journal: &'a Journal) -> Self {
-        let mut events = Vec::from_iter(&journal.events);
+        let mut events =
+            Vec::from_iter(journal.events.iter().filter(|event| !event.kind.is_claim()));
         // Of the reports between two tickets, the one with the least length has come first.
         events.sort_by_key(|event| match event.kind {
             EventKind::Write { length } => (event.position, length),

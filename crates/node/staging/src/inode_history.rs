@@ -6,7 +6,7 @@
 //! ```text
 //! inodes/GENERATION-KEY/names/NAME   a link to each path by which the job has used the inode
 //!     versions/EPOCH                 a copy from before the job's first change after that cut, or a
-//!                                    dangling link if the file was too large
+//!                                    dangling link with its revision if the file was too large
 //!     links/EPOCH-NAME               whether NAME led to the inode before its first change after that cut
 //!     logged-holders                 exists if the descriptors that the restore reopens record their writes
 //! ```
@@ -23,18 +23,20 @@ use respare_coding::compute_checksum;
 use respare_output_client::open_files::HIDDEN_DIRECTORY;
 use respare_publisher::attributes::{copy_file, open_for_reading, open_handle, reopen_handle};
 use respare_publisher::error::IoTolerance;
+use respare_publisher::revision::Revision;
 use respare_types::{Epoch, Generation};
 use walkdir::WalkDir;
 
 use crate::append_log::Writes;
 use crate::disk_space::get_available_bytes;
+use crate::path_status::find_entry;
 use crate::readers::compare_content;
 use crate::write_reversal::{Reversal, revert_writes};
 
 const HISTORIES_NAME: &str = "inodes";
 /// A version may take this fraction of the available space.
 const AVAILABLE_SPACE_DIVISOR: u64 = 8;
-/// The limit for a file with one name, which a restore by name also gives the right content.
+/// The limit for a file of the user's with one name, which a restore by name also gives the right content.
 const MAX_UNLINKED_VERSION_BYTES: u64 = 16 << 20;
 const LOGGED_HOLDERS_NAME: &str = "logged-holders";
 const LINKED_VALUE: &str = "linked";
@@ -129,10 +131,10 @@ impl InodeHistory {
                 fs::remove_file(old_version).tolerate(ErrorKind::NotFound)?;
             }
         }
-        let fits = path.symlink_metadata().is_ok_and(|file| {
-            (file.nlink() > 1 || file.len() <= MAX_UNLINKED_VERSION_BYTES)
-                && file.len() <= get_available_bytes(&self.directory) / AVAILABLE_SPACE_DIVISOR
-        });
+        let Some(file) = find_entry(path)? else { return Ok(()) };
+        let is_replaceable = file.nlink() == 1 && file.uid() == rustix::process::geteuid().as_raw();
+        let fits = (!is_replaceable || file.len() <= MAX_UNLINKED_VERSION_BYTES)
+            && file.len() <= get_available_bytes(&self.directory) / AVAILABLE_SPACE_DIVISOR;
         // Another agent can be first, and its rank can then change the file during this copy.
         let copy_version = || {
             fs::create_dir_all(&directory)?;
@@ -141,8 +143,24 @@ impl InodeHistory {
         };
         match fits && copy_version().is_ok() {
             true => Ok(()),
-            false => create_marker(&version, "missing"),
+            false => create_marker(&version, Revision::from_metadata(&file).format()),
         }
+    }
+
+    /// Fails if the file at `path` has changed since `version`, which has no copy, and has another name.
+    pub fn check_uncopied_version(version: &Path, path: &Path) -> io::Result<()> {
+        let file = path.symlink_metadata()?;
+        if file.nlink() == 1
+            || !version.is_symlink()
+            || version.read_link()? == Path::new(&Revision::from_metadata(&file).format())
+        {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "the temporary file {} has changed since the resumed epoch and was too large for a copy, so \
+             its other hard links would keep the lost steps; keep it in the launch directory",
+            path.display()
+        )))
     }
 
     pub fn is_inode_at(&self, path: &Path) -> bool {
@@ -215,7 +233,8 @@ impl InodeHistory {
             let length = io::copy(&mut original, &mut writer)?;
             writer.set_len(length)?;
         }
-        file.set_modified(attributes.modified()?)?;
+        // Only its owner can set the time of a file.
+        file.set_modified(attributes.modified()?).tolerate(ErrorKind::PermissionDenied)?;
         Ok(match reversal {
             Reversal::Ambiguous => ForeignWrites::PossiblyUndone,
             _ => ForeignWrites::Kept,

@@ -65,6 +65,7 @@ mod split_links;
 mod spool_directory;
 mod static_tools;
 mod step_files;
+mod sticky_directories;
 mod temporary;
 #[cfg(test)]
 mod tests;

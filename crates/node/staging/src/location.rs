@@ -16,6 +16,7 @@ use respare_publisher::directory::read_marker;
 use respare_publisher::error::{IoContext, OutputError, Result, refuse};
 use respare_publisher::launch_record::{JOB_CACHE_VARIABLE, JOB_TEMPORARY_VARIABLE};
 use respare_publisher::name::OutputName;
+use respare_publisher::remote::is_anchor_entry_name;
 
 use crate::outside::ComponentUse;
 use crate::path_calls::is_write_open;
@@ -163,7 +164,7 @@ impl UnstagedDirectories {
             .then_some(path)
     }
 
-    /// Returns the path of `location` if it is in a temporary directory or in one that the user has exempted.
+    /// Returns the path of `location` if it is in a temporary directory, a cache, or one that the user has exempted.
     pub fn find_user_path<'a>(&self, location: &'a Location) -> Option<&'a Path> {
         match location {
             Location::Unstaged(path, Policy::Temporary) => Some(path),
@@ -174,7 +175,7 @@ impl UnstagedDirectories {
             {
                 Some(path)
             }
-            _ => None,
+            _ => self.find_saved_path(location),
         }
     }
 
@@ -315,7 +316,8 @@ impl Workspace {
             _ => true,
         };
         let follows_staged_link = matches!(call, PathCall::ChangeAttributes { flags, .. } if flags & STAGED_DESCRIPTOR_FLAG != 0);
-        let usage = ComponentUse { is_last: true, is_change, follows_staged_link };
+        let is_open = matches!(call, PathCall::Open { .. });
+        let usage = ComponentUse { is_last: true, is_change, is_open, follows_staged_link };
         let source = match call {
             PathCall::Rename { source, .. } | PathCall::Link { source, .. } => {
                 let follows_last_link = matches!(call, PathCall::Link { follows_source_link, .. } if *follows_source_link || source.path.ends_with(b"/"));
@@ -347,7 +349,6 @@ impl Workspace {
             [&path.base, &path.path].map(|bytes| Path::new(OsStr::from_bytes(bytes)));
         let (mut entry, mut location, mut has_followed_staged_link) = (None, None, false);
         let (program_path, is_translated) = (path, Cell::new(false));
-        let anchor_entry_name = self.directory.get_anchor_entry_name();
         let mut find_target = |path: &Path, is_last: bool| {
             let roots = [self.get_launch_directory(), &self.directory.root];
             let follows_link = follows_last_link || !is_last;
@@ -359,12 +360,13 @@ impl Workspace {
                 return Ok(None);
             }
             // A program that walks a tree must not get into a remote staging directory.
-            if path.iter().any(|component| *component == *anchor_entry_name) {
+            if path.iter().any(is_anchor_entry_name) {
                 return if is_last { Err(refuse(libc::ENOENT)) } else { Ok(None) };
             }
             let usage = ComponentUse {
                 is_last,
                 is_change: usage.is_change,
+                is_open: usage.is_open,
                 follows_staged_link: usage.follows_staged_link
                     || has_followed_staged_link
                     || is_base_staged && program_path.is_relative()
@@ -445,7 +447,12 @@ impl Workspace {
             has_link |= link.is_some();
             link.map_or(Ok(None), |link| read_marker(&link.path))
         })?;
-        let usage = ComponentUse { is_last: true, is_change: true, follows_staged_link: true };
+        let usage = ComponentUse {
+            is_last: true,
+            is_change: true,
+            is_open: false,
+            follows_staged_link: true,
+        };
         let location = match self.classify_path(path) {
             Location::Unstaged(path, policy) if has_link => {
                 self.classify_outside_path(path, policy, usage)?

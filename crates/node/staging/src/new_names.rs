@@ -18,6 +18,7 @@ use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_publisher::order::NameEvent;
 
+use crate::file_locks::LockTable;
 use crate::location::LocatedCall;
 use crate::other_jobs::is_exclusive_creation;
 use crate::workspace::Workspace;
@@ -47,6 +48,14 @@ impl NewNames {
         {
             self.names.entry(name).and_modify(|is_exclusive| *is_exclusive = true);
         }
+    }
+
+    /// Tells the publisher which new names are still locked, since an equal file of another process is then
+    /// no substitute. Call it before [`Self::find_collision`].
+    pub fn claim_locked_names(&self, workspace: &mut Workspace, locks: &LockTable) -> Result<()> {
+        let mut names = locks.list_locked_names();
+        names.retain(|name| self.names.contains_key(name));
+        names.iter().try_for_each(|name| workspace.add_event(name, EventKind::ClaimName))
     }
 
     /// Returns an exclusive name that another process has created too, and forgets all names. Call it

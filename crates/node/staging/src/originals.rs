@@ -6,6 +6,7 @@
 //! ```text
 //! KEY/path          a link to the changed path
 //!     original      the file, link or directory that it was
+//!     link          for a FIFO or a socket, a link to the path of a hard link that keeps its inode
 //!     identity      the numbers of the inode that it was
 //!     after-ID      what a restore has replaced, since another process may have written part of it
 //!     before-ID     the `original` of a run after which another process's writes have stayed
@@ -14,37 +15,45 @@
 //!     restored      exists from a restore until a run changes the path again
 //! inode-ID          a link to the `original` of a file that had several names
 //! saved-ID          exists for each inode that has an `original`
+//! created-KEY       exists for each name that a run has created on a file system without birth times
 //! ```
 
-use std::fs::{self, DirBuilder, File, Metadata};
+use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use respare_coding::compute_checksum;
+use respare_output_client::private_directories::create_private_directories;
 use respare_output_client::protocol::PathCall;
 use respare_publisher::attributes::{copy_file, open_for_reading, open_handle, reopen_handle};
-use respare_publisher::directory::{generate_unique_name, list_directory, remove_tree_if_present};
+use respare_publisher::directory::{
+    HIDDEN_DIRECTORY, generate_unique_name, list_directory, read_marker, remove_file_if_present,
+    remove_tree_if_present,
+};
 use respare_publisher::error::{IoContext, IoTolerance, Result};
 use respare_publisher::name::OutputName;
+use rustix::fs::{CWD, FileType, Mode, mknodat};
 
 use crate::append_log::{
     are_logs_unused, is_append_open, list_logs, may_open_input, parse_records, read_logs,
     remove_logs,
 };
-use crate::location::{LocatedCall, Location};
+use crate::location::{LocatedCall, Location, Policy};
+use crate::other_jobs::is_exclusive_creation;
 use crate::path_calls::is_write_open;
 use crate::path_status::{find_entry, may_be_writable};
 use crate::readers::compare_content;
 use crate::temporary::is_restored_file;
 use crate::undo_log::run_with_writable_parent;
-use crate::workspace::Workspace;
+use crate::workspace::{Layer, Workspace};
 use crate::write_reversal::{Reversal, revert_writes};
 
 const STORE_LINK_NAME: &str = "originals";
 const PATH_NAME: &str = "path";
 const ORIGINAL_NAME: &str = "original";
+const LINK_NAME: &str = "link";
 const IDENTITY_NAME: &str = "identity";
 const APPEND_LOGS_NAME: &str = "appends";
 const REWRITTEN_NAME: &str = "rewritten";
@@ -72,7 +81,7 @@ fn format_identity(entry: &Metadata) -> String {
 /// Removes the name `path`, and keeps its entry `current` in the directory `saved`.
 fn displace_entry(saved: &Path, path: &Path, current: &Metadata) -> io::Result<()> {
     let replaced = saved.join(generate_unique_name(REPLACED_PREFIX));
-    if current.is_file() || current.is_symlink() {
+    if !current.is_dir() {
         copy_entry(path, &replaced).and_then(|()| fs::remove_file(path))
     } else {
         // A directory on another file system, or a read-only one, cannot change its parent.
@@ -83,13 +92,39 @@ fn displace_entry(saved: &Path, path: &Path, current: &Metadata) -> io::Result<(
     }
 }
 
-/// Copies the file or link `source`, or only the mode of the directory `source`.
+fn is_special_file(entry: &Metadata) -> bool {
+    entry.file_type().is_fifo() || entry.file_type().is_socket()
+}
+
+/// Keeps the inode of the FIFO or socket `path`, so that its listener can get its name back.
+fn keep_special_file(saved: &Path, path: &Path) -> io::Result<()> {
+    let name = generate_unique_name(HIDDEN_DIRECTORY);
+    let mut links = [saved.join(&name), path.with_file_name(&name)].into_iter();
+    // Without a link, the restore makes a new inode.
+    let link = links.find(|link| fs::hard_link(path, link).is_ok());
+    link.map_or(Ok(()), |link| symlink(link, saved.join(LINK_NAME)))
+}
+
+/// Creates the absent `path` as the directory `saved` has it.
+fn create_entry(saved: &Path, path: &Path) -> io::Result<()> {
+    match saved.join(LINK_NAME).read_link().and_then(|link| fs::hard_link(link, path)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            copy_entry(&saved.join(ORIGINAL_NAME), path)
+        }
+        result => result,
+    }
+}
+
+/// Copies the file or link `source`, or only the type and mode of another entry.
 fn copy_entry(source: &Path, target: &Path) -> io::Result<()> {
     let entry = source.symlink_metadata()?;
     if entry.is_symlink() {
         symlink(source.read_link()?, target)
     } else if entry.is_dir() {
         fs::create_dir(target).and_then(|()| fs::set_permissions(target, entry.permissions()))
+    } else if !entry.is_file() {
+        mknodat(CWD, target, FileType::from_raw_mode(entry.mode()), Mode::RUSR, entry.rdev())?;
+        fs::set_permissions(target, entry.permissions())
     } else {
         copy_file(source, target).map(drop)
     }
@@ -140,9 +175,15 @@ fn restore_entry(saved: &Path, path: &Path) -> io::Result<()> {
     let source = saved.join(ORIGINAL_NAME);
     let original = source.symlink_metadata()?;
     let Some(current) = find_entry(path)? else {
-        fs::create_dir_all(path.parent().unwrap_or(path))?;
-        return copy_entry(&source, path);
+        create_private_directories(path.parent().unwrap_or(path))?;
+        return create_entry(saved, path);
     };
+    if is_special_file(&original)
+        && is_special_file(&current)
+        && fs::read_to_string(saved.join(IDENTITY_NAME))? != format_identity(&current)
+    {
+        return fs::remove_file(path).and_then(|()| create_entry(saved, path));
+    }
     // A write to it would change another file too.
     let is_foreign_link = current.is_file()
         && current.nlink() > 1
@@ -169,7 +210,7 @@ fn restore_entry(saved: &Path, path: &Path) -> io::Result<()> {
         || original.is_symlink() && source.read_link()? != path.read_link()?
     {
         displace_entry(saved, path, &current)?;
-        return copy_entry(&source, path);
+        return create_entry(saved, path);
     }
     match original.mode() == current.mode() {
         true => Ok(()),
@@ -212,11 +253,32 @@ impl Originals {
         Ok(())
     }
 
-    /// Returns whether `entry` was created after the store. Without birth times, any later change counts too.
-    fn is_newer_than_store(&self, entry: &Metadata) -> io::Result<bool> {
+    fn get_creation_marker_path(&self, path: &Path) -> PathBuf {
+        let key = self.get_entry_path(path);
+        self.store.join(format!("created-{}", key.file_name().unwrap_or_default().display()))
+    }
+
+    /// Runs before a call that can create `path`.
+    fn record_creation(&self, path: &Path) -> io::Result<()> {
+        let parent = find_entry(path.parent().unwrap_or(path))?;
+        if parent.is_some_and(|parent| parent.created().is_err()) && find_entry(path)?.is_none() {
+            create_private_directories(&self.store)?;
+            File::create(self.get_creation_marker_path(path))?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether `entry`, which is at `path`, was created after the store. Without birth times, a later
+    /// write counts too, but not a later `chmod` or link.
+    fn is_newer_than_store(&self, path: &Path, entry: &Metadata) -> io::Result<bool> {
         let link = self.link.symlink_metadata()?;
-        let store_time = link.modified()?;
-        let is_older = entry.created().is_ok_and(|time| time <= store_time);
+        let is_older = match entry.created() {
+            Ok(time) => time <= link.modified()?,
+            Err(_) => {
+                entry.modified()? <= link.modified()?
+                    && !self.get_creation_marker_path(path).try_exists()?
+            }
+        };
         Ok(get_change_time(entry) > get_change_time(&link) && !is_older)
     }
 
@@ -236,15 +298,15 @@ impl Originals {
         // Any other name of a saved inode that had one name is the program's own.
         let inode_marker = self.store.join(format!("saved-{inode_checksum}"));
         let linked_original = inode_link.read_link().ok().filter(|_| !entry.is_dir());
-        if (self.is_newer_than_store(&entry)? || inode_marker.try_exists()?)
+        if (self.is_newer_than_store(path, &entry)? || inode_marker.try_exists()?)
             && linked_original.is_none()
-            || !(entry.is_file() || entry.is_dir() || entry.is_symlink())
+            || !(entry.is_file() || entry.is_dir() || entry.is_symlink() || is_special_file(&entry))
             || !(may_be_writable(path) || path.parent().is_some_and(may_be_writable))
             || saved.exists()
         {
             return Ok(());
         }
-        DirBuilder::new().recursive(true).mode(0o700).create(&self.store)?;
+        create_private_directories(&self.store)?;
         let temporary = tempfile::tempdir_in(&self.store)?;
         let result = copy_entry(
             linked_original.as_deref().unwrap_or(path),
@@ -256,6 +318,8 @@ impl Originals {
         // Another agent has been first, and its rank may have changed `path` during the copy.
         if !saved.exists() {
             return result;
+        } else if is_special_file(&entry) {
+            result.map_or(Ok(()), |()| keep_special_file(&saved, path))?;
         } else if !entry.is_dir() && entry.nlink() > 1 {
             symlink(saved.join(ORIGINAL_NAME), inode_link).tolerate(ErrorKind::AlreadyExists)?;
         }
@@ -332,6 +396,10 @@ impl Originals {
     /// Restores the paths a last time. Returns whether the store stays, because it has replaced versions.
     pub fn finish_restoring(&self) -> Result<bool> {
         self.restore_paths()?;
+        for path in self.list_paths()? {
+            let link = read_marker(&self.get_entry_path(&path).join(LINK_NAME))?;
+            link.map_or(Ok(()), |link| remove_file_if_present(&link))?;
+        }
         fs::remove_file(&self.link).context("remove", &self.link)?;
         let is_kept = !self.list_replaced_paths()?.is_empty();
         if !is_kept {
@@ -354,8 +422,20 @@ impl Workspace {
         call: &PathCall,
         located: &LocatedCall,
     ) -> Result<Option<PathBuf>> {
+        if !self.is_capturing() {
+            return Ok(None);
+        }
+        let find_originals = || Originals::find(&self.directory.state_root.join(".."));
+        let may_create = is_exclusive_creation(call)
+            || matches!(call, PathCall::Rename { .. })
+            || matches!(call, PathCall::Open { flags, .. } if *flags as i32 & libc::O_CREAT != 0);
+        if let Some(path) = self.unstaged_directories.find_user_path(&located.target.location)
+            && may_create
+            && let Some(originals) = find_originals()?
+        {
+            originals.record_creation(path).context("record the creation of", path)?;
+        }
         let source = match call {
-            _ if !self.is_capturing() => return Ok(None),
             PathCall::Rename { .. } | PathCall::Link { .. } => located.source.as_ref(),
             PathCall::Open { flags, .. } if is_write_open(*flags as i32) => None,
             PathCall::ChangeAttributes { .. }
@@ -370,8 +450,22 @@ impl Workspace {
                 |it| matches!(&it.location, Location::Unstaged(path, _) if is_restored_file(path)),
             );
         for end in source.into_iter().chain([&located.target]) {
-            if let Some(path) = self.unstaged_directories.find_user_path(&end.location)
-                && let Some(originals) = Originals::find(&self.directory.state_root.join(".."))?
+            let is_opened = matches!(call, PathCall::Open { .. });
+            // The kernel removes a socket at once, wherever it is; see `special_files`.
+            let socket =
+                end.entry.as_ref().filter(|it| it.layer == Layer::Input && it.is_special_file());
+            let path = self.unstaged_directories.find_user_path(&end.location);
+            let path = match &end.location {
+                Location::Unstaged(path, Policy::ReadOnly)
+                    if path.symlink_metadata().is_ok_and(|it| is_special_file(&it)) =>
+                {
+                    Some(&**path)
+                }
+                _ => path.or(socket.map(|entry| &*entry.path)),
+            };
+            if let Some(path) = path
+                && !(is_opened && path.metadata().is_ok_and(|it| is_special_file(&it)))
+                && let Some(originals) = find_originals()?
             {
                 originals
                     .save_with_parent(path, source.is_some(), is_logged)

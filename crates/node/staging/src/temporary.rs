@@ -45,6 +45,8 @@ const LAST_EPOCH: Epoch = Epoch(u64::MAX);
 struct Change {
     /// Whether the path did not exist before the rank's first change.
     is_new: bool,
+    /// Whether that change has removed or truncated it.
+    is_discarded: bool,
     /// Whether a process has opened it since it has a history, so that its overwrites need a log.
     logs_overwrites: bool,
     has_undo_entry: bool,
@@ -107,6 +109,8 @@ pub struct TemporaryPaths {
     early_undo_bytes: u64,
     /// Whether the call that is being recorded opens a file to append to it or to update it.
     is_update_call: bool,
+    /// Whether it opens a file with `O_TRUNC`.
+    is_truncating_call: bool,
     /// The size of `changes` after the last pruning.
     pruned_count: usize,
 }
@@ -166,6 +170,8 @@ impl TemporaryPaths {
         let target = directories.find_saved_path(&target.location);
         self.is_update_call = matches!(call, PathCall::Open { flags, .. }
             if *flags as i32 & libc::O_TRUNC == 0 && *flags as i32 & (libc::O_RDWR | libc::O_APPEND) != 0);
+        self.is_truncating_call =
+            matches!(call, PathCall::Open { flags, .. } if *flags as i32 & libc::O_TRUNC != 0);
         let is_change = match call {
             PathCall::Open { flags, .. } => {
                 let is_file = |path: &Path| path.metadata().map_or(true, |entry| entry.is_file());
@@ -341,6 +347,7 @@ impl TemporaryPaths {
         let is_before_images = !self.is_imaged;
         let change = self.changes.get(path).copied().unwrap_or_else(|| Change {
             is_new: self.is_new(path),
+            is_discarded: is_removal || self.is_truncating_call,
             logs_overwrites: false,
             has_undo_entry: false,
             cache_epoch: None,
@@ -351,10 +358,11 @@ impl TemporaryPaths {
         });
         let change = self.changes.entry(path.into()).or_insert(change);
         (change.call_index, change.is_removed) = (self.call_count, is_removal);
-        if let Some(undo_log) = self
-            .undo_log
-            .as_ref()
-            .filter(|_| self.is_imaged || self.may_use_images || change.is_new)
+        if let Some(undo_log) = &self.undo_log
+            && (self.is_imaged
+                || self.may_use_images
+                || change.is_new
+                || change.is_discarded && !undo_log.is_huge_page_path(path))
             && !change.has_undo_entry
         {
             let entry = is_before_images.then(|| path.symlink_metadata().ok()).flatten();
@@ -612,8 +620,8 @@ impl TemporaryPaths {
         encode_paths(self.iterate_paths_after(start))
     }
 
-    /// Answers `Operation::AnnounceRegions`. No snapshot holds the rank's files, so a rollback only removes the
-    /// paths that the job creates again. A rank that can roll back in place keeps those of its start.
+    /// Answers `Operation::AnnounceRegions`. No snapshot holds the rank's files, so a rollback only undoes the
+    /// creations, removals and truncations that the job repeats. A rank that can roll back in place keeps those of its start.
     pub fn switch_to_regions(
         &mut self,
         process_id: u32,
@@ -631,7 +639,7 @@ impl TemporaryPaths {
             }
             // Other processes can share a file to which the job has only appended.
             let is_created_again = !can_roll_back_in_place
-                && change.is_new
+                && (change.is_new || change.is_discarded)
                 && change.rewrite_epoch.is_some()
                 && !held_paths.contains(path);
             if !is_created_again && std::mem::take(&mut change.has_undo_entry) {

@@ -12,6 +12,7 @@ mod in_place;
 mod reordering;
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, Write};
@@ -95,7 +96,7 @@ impl UndoLog {
         }
     }
 
-    fn is_huge_page_path(&self, path: &Path) -> bool {
+    pub fn is_huge_page_path(&self, path: &Path) -> bool {
         self.huge_page_mounts.iter().any(|mount| path.starts_with(mount))
     }
 
@@ -104,7 +105,7 @@ impl UndoLog {
         let root = roots.max_by_key(|root| root.as_os_str().len())?;
         let root = if self.is_huge_page_path(path) { Path::new(HUGE_PAGE_LOG_ROOT) } else { root };
         let key = compute_checksum(path.as_os_str().as_bytes());
-        Some(root.join(&self.name).join(format!("{}-{key:016x}", self.generation.0)))
+        Some(self.choose_directory(root).join(format!("{}-{key:016x}", self.generation.0)))
     }
 
     /// Runs before a change of `path`. Returns `false` if it adds no entry, because another rank
@@ -223,27 +224,43 @@ impl UndoLog {
         let _ = entry_path.inspect(|it| cache_entries::remove_markers(it)).map(fs::remove_file);
     }
 
+    /// Returns the directory for new entries in `root`. Another user can have taken any name there.
+    fn choose_directory(&self, root: &Path) -> PathBuf {
+        let mut directory = root.join(&self.name);
+        for index in 1u64.. {
+            if is_absent(&directory) || is_own_directory(&directory).unwrap_or(true) {
+                break;
+            }
+            directory = root.join(format!("{}-{index}", self.name));
+        }
+        directory
+    }
+
     fn list_directories(&self) -> impl Iterator<Item = PathBuf> {
-        self.roots.iter().map(|root| root.join(&self.name))
+        self.roots.iter().map(|root| self.choose_directory(root))
+    }
+
+    /// Also lists those that are no longer chosen, because another user has released an earlier name.
+    fn search_directories(&self) -> BTreeSet<PathBuf> {
+        let entries = self.roots.iter().flat_map(fs::read_dir).flatten().flatten();
+        let prefix = format!("{}-", self.name);
+        let entries = entries.filter(|it| it.file_name().as_bytes().starts_with(prefix.as_bytes()));
+        entries.map(|entry| entry.path()).chain(self.list_directories()).collect()
     }
 
     /// Applies and removes the entries of earlier generations.
     pub fn undo_earlier_generations(&self) -> Result<()> {
-        for directory in self.list_directories() {
-            Self::run_exclusively(&directory, |link| self.finish_reorderings(&directory, link))
-                .context("undo the changes listed in", &directory)?;
-        }
-        // A history can replace entries in any directory.
-        for directory in self.list_directories() {
-            Self::run_exclusively(&directory, |link| {
-                InPlaceUndo::apply_histories(self, &directory, link)
+        let directories = self.search_directories();
+        let apply_to_all = |apply: &dyn Fn(&Path, &RootLink) -> io::Result<()>| {
+            directories.iter().try_for_each(|directory| {
+                Self::run_exclusively(directory, |link| apply(directory, link))
+                    .context("undo the changes listed in", directory)
             })
-            .context("undo the changes listed in", &directory)?;
-        }
-        self.list_directories().try_for_each(|directory| {
-            Self::run_exclusively(&directory, |link| self.apply_entries(&directory, link))
-                .context("undo the changes listed in", &directory)
-        })
+        };
+        apply_to_all(&|directory, link| self.finish_reorderings(directory, link))?;
+        // A history can replace entries in any directory.
+        apply_to_all(&|directory, link| InPlaceUndo::apply_histories(self, directory, link))?;
+        apply_to_all(&|directory, link| self.apply_entries(directory, link))
     }
 
     /// No agent may start a rank while another one can still apply an entry.
@@ -400,7 +417,7 @@ impl RootLink {
 /// Removes the originals of temporary files that `job`, which has ended, has kept on this host.
 pub fn remove_undo_log(job: JobId) {
     let log = UndoLog::new(&UnstagedDirectories::new(&[]), job, Generation(0));
-    for directory in log.list_directories() {
+    for directory in log.search_directories() {
         if is_own_directory(&directory).unwrap_or(false) {
             let _ = fs::remove_dir_all(directory);
         }

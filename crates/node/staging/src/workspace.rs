@@ -44,6 +44,7 @@ use respare_publisher::file_copy::create_empty_copy;
 use respare_publisher::input_fingerprint::Input;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
+use respare_publisher::remote::is_anchor_entry_name;
 use respare_publisher::revision::Revision;
 use respare_types::{Epoch, Generation};
 use rustix::io::Errno;
@@ -606,9 +607,9 @@ impl Workspace {
                 paths.iter().filter_map(|path| Some(name.as_path().join(path.file_name()?)));
             children.extend(paths.filter_map(|path| OutputName::from_path(&path)));
         }
-        let anchor_entry_name = self.directory.get_anchor_entry_name();
         children.retain(|child| {
-            child.as_path() != HIDDEN_DIRECTORY && !child.as_path().ends_with(&anchor_entry_name)
+            child.as_path() != HIDDEN_DIRECTORY
+                && !child.as_path().file_name().is_some_and(is_anchor_entry_name)
         });
         self.add_segment_children(name, &mut children)?;
         self.apply_initial_listing(name, &mut children)?;

@@ -106,7 +106,7 @@ impl JobOptions {
 }
 
 /// A file system can map this user to another id, as NFS does with root, so a new file tells the id.
-fn has_other_owner(directory: &Path) -> bool {
+pub fn has_other_owner(directory: &Path) -> bool {
     let is_own_id = |user_id| {
         user_id == geteuid().as_raw()
             || tempfile::tempfile_in(directory)

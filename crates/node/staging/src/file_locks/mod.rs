@@ -219,6 +219,8 @@ impl LockTable {
                     return Err(refuse(libc::EAGAIN));
                 }
                 Err(Holder::OtherProcess) => return Err(refuse(libc::EAGAIN)),
+                Err(Holder::Unknown) if may_wait => return Err(OutputError::Locked),
+                Err(Holder::Unknown) => return Err(refuse(libc::ENOLCK)),
                 // Another agent's lock excludes the other processes, until a poll takes it over.
                 _ => {}
             }

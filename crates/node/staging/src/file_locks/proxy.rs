@@ -1,13 +1,13 @@
 //! The locks that an agent holds on behalf of its processes.
 
 use std::fs::{File, Metadata};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::ops::Range;
 
 use respare_output_client::file_lock::{Lock, LockKind};
 use rustix::fs::{FlockOperation, flock};
 
-/// Who holds a conflicting lock. An agent locks one file for each variant, in this order, and unlocks
+/// Who holds a conflicting lock. An agent locks one file for each known holder, in this order, and unlocks
 /// them in reverse. The first conflict therefore tells the kind of its holder.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Holder {
@@ -16,6 +16,8 @@ pub enum Holder {
     /// An agent of an earlier generation, which is paused or whose host has crashed, or one whose rank has exited.
     FencedAgent,
     OtherProcess,
+    /// The call has failed, so there can be any.
+    Unknown,
 }
 
 struct LockedFile {
@@ -42,10 +44,10 @@ fn is_flock(lock: &Lock) -> bool {
 }
 
 impl LockedFile {
-    /// Returns `false` on a conflict. A file that supports no such lock has no other holder either.
-    fn acquire_lock(&mut self, lock: Lock) -> bool {
+    /// Fails with `holder` on a conflict. A file that supports no such lock has no other holder either.
+    fn acquire_lock(&mut self, lock: Lock, holder: Holder) -> Result<(), Holder> {
         if self.locks.contains(&lock) {
-            return true;
+            return Ok(());
         }
         let result = match (lock.kind, lock.is_exclusive) {
             (LockKind::Flock, true) => {
@@ -58,11 +60,15 @@ impl LockedFile {
         };
         // Even a conversion that fails releases the previous `flock`.
         self.locks.retain(|previous| !(is_flock(previous) && is_flock(&lock)));
-        let has_conflict = result.is_err_and(|error| {
-            matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::PermissionDenied)
-        });
-        self.locks.extend((!has_conflict).then_some(lock));
-        !has_conflict
+        match result.map_err(|error| error.raw_os_error()) {
+            // `EBADF` means that the user may not write the file, so the program could not lock it either.
+            Ok(()) | Err(Some(libc::ENOSYS | libc::EOPNOTSUPP | libc::EBADF)) => {
+                self.locks.push(lock);
+                Ok(())
+            }
+            Err(Some(libc::EAGAIN | libc::EACCES)) => Err(holder),
+            Err(_) => Err(Holder::Unknown),
+        }
     }
 
     /// Closing the file releases a lock for which this fails.
@@ -90,7 +96,8 @@ impl LockedFile {
                 match covering.map(|lock| lock.is_exclusive).max() {
                     None => self.release_lock(part),
                     Some(false) if held.is_exclusive => {
-                        self.acquire_lock(Lock { is_exclusive: false, ..part });
+                        let _ = self
+                            .acquire_lock(Lock { is_exclusive: false, ..part }, Holder::Unknown);
                     }
                     Some(_) if self.locks.contains(&part) => {}
                     Some(_) => self.locks.push(part),
@@ -101,7 +108,7 @@ impl LockedFile {
 }
 
 pub struct Proxy {
-    /// One for each [`Holder`]. An unpublished directory lacks the last.
+    /// One for each known [`Holder`]. An unpublished directory lacks the last.
     files: Vec<LockedFile>,
     pub published_inode: Option<u64>,
     /// A predecessor's record locks, which stay until every local rank has taken its own again.
@@ -120,8 +127,7 @@ impl Proxy {
     pub fn acquire_lock(&mut self, lock: Lock) -> Result<(), Holder> {
         let holders = [Holder::CurrentAgent, Holder::FencedAgent, Holder::OtherProcess];
         let mut files = self.files.iter_mut().zip(holders);
-        let result = files
-            .try_for_each(|(file, holder)| file.acquire_lock(lock).then_some(()).ok_or(holder));
+        let result = files.try_for_each(|(file, holder)| file.acquire_lock(lock, holder));
         // A fenced agent rules out another holder only within its own range.
         if result == Err(Holder::FencedAgent)
             && !is_flock(&lock)
@@ -131,9 +137,10 @@ impl Proxy {
             let (own, fenced) = (get_range(&lock), get_range(&Lock { start, length, ..lock }));
             for range in [own.start..fenced.start, fenced.end..own.end] {
                 if !range.is_empty()
-                    && self.acquire_lock(restrict_lock(lock, range)) == Err(Holder::OtherProcess)
+                    && let result @ Err(Holder::OtherProcess | Holder::Unknown) =
+                        self.acquire_lock(restrict_lock(lock, range))
                 {
-                    return Err(Holder::OtherProcess);
+                    return result;
                 }
             }
         }

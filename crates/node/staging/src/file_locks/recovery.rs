@@ -81,8 +81,10 @@ impl LockTable {
         proxy.is_some_and(|proxy| {
             descriptor.read_locks().into_iter().any(|lock| {
                 proxy.acquire_lock(lock).is_err()
-                    && proxy.acquire_lock(Lock { is_exclusive: false, ..lock })
-                        == Err(Holder::OtherProcess)
+                    && matches!(
+                        proxy.acquire_lock(Lock { is_exclusive: false, ..lock }),
+                        Err(Holder::OtherProcess | Holder::Unknown)
+                    )
             })
         })
     }

@@ -14,8 +14,9 @@ use std::thread;
 use std::time::Duration;
 
 use respare_output_client::file_lock::Lock;
-use respare_output_client::open_files::{STAGING_MARKER, list_descriptors};
+use respare_output_client::open_files::{STAGING_MARKER, list_descriptors, parse_path};
 use respare_publisher::error::{OutputError, Result};
+use respare_publisher::name::OutputName;
 use respare_types::{Epoch, Rank};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
@@ -198,6 +199,20 @@ impl LockTable {
         let mut entries = self.lock_entries();
         update_entries(&mut entries);
         entries.values_mut().for_each(|entry| entry.release.record_seal(epoch));
+    }
+
+    /// Lists the working copies on which a local process holds an exclusive lock.
+    pub fn list_locked_names(&self) -> BTreeSet<OutputName> {
+        let entries = self.lock_entries();
+        let descriptors = entries.values().flat_map(|entry| &entry.descriptors);
+        let find_name = |descriptor: &ProcessDescriptor| {
+            descriptor.read_locks().iter().find(|lock| lock.is_exclusive)?;
+            let path = fs::read_link(descriptor.get_link()).ok()?;
+            OutputName::from_path(
+                &parse_path(path.as_os_str().as_encoded_bytes(), None, false)?.name,
+            )
+        };
+        descriptors.filter_map(find_name).collect()
     }
 
     /// Releases the locks that have waited for the changes up to `epoch`.

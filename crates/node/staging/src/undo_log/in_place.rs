@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 use std::{env, fs};
 
 use procfs::process::{Process, all_processes};
-use respare_output_client::open_files::list_descriptors;
+use respare_output_client::open_files::{list_descriptors, list_writable_paths};
 use respare_output_client::private_directories::create_private_directories;
 use respare_output_client::protocol::{RESTORED_FILE_PREFIX, SOCKET_VARIABLE};
 use respare_publisher::error::IoTolerance;
+use respare_publisher::file_system::is_shareable;
 use respare_publisher::other_writers::has_writer;
 
 use super::{Original, RootLink, UndoLog, read_entry, run_with_writable_parent, write_entry};
@@ -31,8 +32,8 @@ fn may_belong_to_job(process: &Process) -> bool {
         })
 }
 
-/// Returns whether the file at `path` has a writer, and no writer belongs to the job.
-fn has_only_foreign_writers(path: &Path) -> bool {
+/// Lists the processes with a writable descriptor of the file at `path`, as far as this user may inspect them.
+fn list_writers(path: &Path) -> Vec<Process> {
     let read_identity = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
     let identity = read_identity(path);
     let is_writer = |process: &Process| {
@@ -41,18 +42,38 @@ fn has_only_foreign_writers(path: &Path) -> bool {
             descriptor.is_writable && read_identity(link.as_ref()) == identity
         })
     };
-    let writers = Vec::from_iter(all_processes().into_iter().flatten().flatten().filter(is_writer));
-    !writers.is_empty() && !writers.iter().any(may_belong_to_job)
+    all_processes().into_iter().flatten().flatten().filter(is_writer).collect()
+}
+
+/// Returns whether a process of the job may write the file at `path`, or `None` if that cannot be told.
+fn has_job_writer(path: &Path) -> Option<bool> {
+    match has_writer(path) {
+        Some(false) => Some(false),
+        Some(true) => {
+            let writers = list_writers(path);
+            Some(writers.is_empty() || writers.iter().any(may_belong_to_job))
+        }
+        None if is_shareable(path).unwrap_or(true) => None,
+        // The kernel tells only the file's owner, but this user can inspect all processes of the job.
+        None => {
+            let maps_file = |process: Process| {
+                may_belong_to_job(&process)
+                    && list_writable_paths(process.pid as u32)
+                        .is_ok_and(|paths| paths.iter().any(|other| other == path))
+            };
+            let is_foreign = path.metadata().ok()?.uid() != rustix::process::geteuid().as_raw();
+            let mut processes = all_processes().ok().filter(|_| is_foreign)?.flatten();
+            Some(list_writers(path).iter().any(may_belong_to_job) || processes.any(maps_file))
+        }
+    }
 }
 
 /// Returns `false` if a process of the lost generation, such as a paused rank, may still write the file at `path`.
 fn wait_for_lost_writers(path: &Path, deadline: Instant) -> bool {
     loop {
-        match has_writer(path) {
-            Some(false) => return true,
-            Some(true) if has_only_foreign_writers(path) => return true,
+        match has_job_writer(path) {
             Some(true) if Instant::now() < deadline => std::thread::sleep(CLOSE_POLL_INTERVAL),
-            _ => return false,
+            answer => return answer == Some(false),
         }
     }
 }
@@ -126,6 +147,9 @@ impl<'a> InPlaceUndo<'a> {
             let deadline = self.search_deadline.get_or_insert(Instant::now() + UNDO_TIMEOUT);
             let directories = Vec::from_iter(parents.chain([&*launch_directory]));
             path = history.search_other_name(&directories, *deadline);
+        }
+        if let Some((version, path)) = version.as_ref().zip(path.as_ref()) {
+            InodeHistory::check_uncopied_version(version, path)?;
         }
         let deadline = *self.close_deadline.get_or_insert(Instant::now() + UNDO_TIMEOUT);
         let is_revertible = |path: &PathBuf| {

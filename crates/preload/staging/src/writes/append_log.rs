@@ -49,14 +49,16 @@ fn hash_text(hash: u64, text: &[u8]) -> u64 {
 /// Writes the path of the entry `name` in the directory of the links to the logs.
 fn format_entry_path<'a>(name: &[u8], path: &'a mut PathBuffer) -> Option<&'a CStr> {
     let (job, _) = split_staging_path(OUTSIDE_FLAG_PATH.get_bytes())?.1.split_before(b'/');
-    path.assign_parts(&[
-        TEMPORARY_DIRECTORY.get_bytes(),
-        b"/.respare-undo-",
-        job,
-        b"/links/",
-        name,
-    ])
-    .ok()?;
+    path.assign_parts(&[TEMPORARY_DIRECTORY.get_bytes(), b"/.respare-undo-", job]).ok()?;
+    // Another user's links could lead the records to any file.
+    let directory =
+        kernel::read_status_at(libc::AT_FDCWD, path.as_c_str(), libc::AT_SYMLINK_NOFOLLOW);
+    // SAFETY: the call has no arguments.
+    let user_id = unsafe { call_unstaged!(libc::SYS_geteuid) } as libc::uid_t;
+    if directory.is_ok_and(|directory| directory.st_uid != user_id) {
+        return None;
+    }
+    path.append_text(b"/links/").and_then(|()| path.append_text(name)).ok()?;
     Some(path.as_c_str())
 }
 

@@ -45,6 +45,12 @@ impl JobOptions {
     /// Adopts the launch of `job`. Call it before any thread uses the environment.
     pub fn adopt_launch(&mut self, job: JobId) -> anyhow::Result<Option<LaunchRecord>> {
         let staging = OutputDirectory::new(&self.output_directory, job).staging;
+        // Its environment could run that user's code with this one's rights.
+        anyhow::ensure!(
+            !crate::job_directory::has_other_owner(&staging),
+            "job {job} in {} belongs to another user",
+            self.output_directory.display()
+        );
         let Some(record) = LaunchRecord::read(&staging)? else { return Ok(None) };
         let launch_directory = Path::new(&record.launch_directory.path);
         // Where the directory is mounted elsewhere, the claim checks the current one.

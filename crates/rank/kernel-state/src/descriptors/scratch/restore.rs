@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use respare_image_abi::system_call::{check_result, invoke};
 use respare_image_abi::{FileId, InodeChange};
 use respare_output_client::private_directories::create_private_directories;
 use respare_output_client::protocol::RESTORED_FILE_PREFIX;
@@ -168,13 +169,25 @@ impl ScratchFile {
         Ok(rustix::fs::fchmod(file, Mode::from_raw_mode(self.mode))?)
     }
 
+    /// The agent does not see this call, so its undo log keeps no copy of `file`.
+    fn set_time_directly(&self, file: &OwnedFd) -> io::Result<()> {
+        let (tv_sec, tv_nsec) = self.version.modification_time;
+        let times = [libc::timespec { tv_sec, tv_nsec }; 2];
+        let arguments = [file.as_raw_fd() as usize, 0, times.as_ptr() as usize, 0];
+        // SAFETY: the kernel only reads `times`.
+        check_result(unsafe { invoke(libc::SYS_utimensat, arguments) }).map(drop)
+    }
+
     /// Other ranks can do the same for `path` meanwhile, with equal `content`.
     fn create_named(&self, path: &SavedPath, content: &SparseBytes) -> io::Result<()> {
         let is_equal = |file: OwnedFd| {
             let status = rustix::fs::fstat(&file).ok()?;
-            let has_attributes =
-                FileVersion::new(&status) == self.version && status.st_mode & 0o7777 == self.mode;
-            Some(has_attributes && read_bytes(file, content.bytes.len()).ok()? == content.bytes)
+            let version = FileVersion::new(&status);
+            let has_content = status.st_mode & 0o7777 == self.mode
+                && status.st_size as usize == content.bytes.len()
+                && read_bytes(&file, content.bytes.len()).ok()? == content.bytes;
+            // Each host's copy of an input has its own time. A replacement would take its space twice more.
+            Some(has_content && (version == self.version || self.set_time_directly(&file).is_ok()))
         };
         let has_equal_file = || {
             !self.needs_new_inode
