@@ -366,6 +366,7 @@ impl<'a> ChangeWriter<'a> {
             || old_file.uid() != staging.metadata().context("inspect", staging)?.uid()
             || access(path.parent().unwrap_or(&path), Access::WRITE_OK).is_err()
             || attributes.merge_changes(self.get_base_attributes(change), old_file) != *attributes
+            || self.directory.keep_foreign_group(*attributes, old_file).context("inspect", &path)? != *attributes
             || change.extended_attributes.as_ref().map_or(Ok(false), has_other_attributes).context("inspect", &path)?
             // A reader follows a file that grows, or uses it as a lock.
             || (change.history.base_length.is_some_and(|length| Some(length) < change.kind.get_content().map(Content::get_length))
@@ -547,7 +548,10 @@ impl<'a> ChangeWriter<'a> {
             let result = find_extended_attributes(self.directory, name, extended_attributes, true)
                 .and_then(|extended| match attributes {
                     Some(attributes) => {
-                        apply_open_attributes(temporary, attributes, Some(&extended))
+                        let attributes = self
+                            .directory
+                            .keep_foreign_group(*attributes, &temporary.metadata()?)?;
+                        apply_open_attributes(temporary, &attributes, Some(&extended))
                     }
                     None => extended.apply(temporary),
                 });

@@ -3,6 +3,7 @@
 //! Each is `ANCHOR/.respare-JOB/.respare/staging-JOB`, where `ANCHOR` is a directory of that file
 //! system. It has the layout of the job's own staging directory, which holds a link to it.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, symlink};
@@ -43,6 +44,18 @@ pub fn find_mount(path: &Path) -> Result<MountId> {
 /// Returns `path`, or its nearest ancestor that is a directory and no link.
 pub(crate) fn find_real_directory(path: &Path) -> &Path {
     path.ancestors().find(|path| path.is_dir() && !path.is_symlink()).unwrap_or(path)
+}
+
+/// Returns whether `name` is that of the entry with a remote staging directory of any job.
+pub fn is_anchor_entry_name(name: &OsStr) -> bool {
+    let job = name.to_str().and_then(|name| name.strip_prefix(HIDDEN_DIRECTORY)?.strip_prefix('-'));
+    job.is_some_and(|job| job.len() == 16 && job.bytes().all(|byte| byte.is_ascii_hexdigit()))
+}
+
+/// Returns `false` also if `directory` cannot be listed, since the program cannot list it either.
+pub fn has_anchor_entry(directory: &Path) -> bool {
+    let mut entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.any(|entry| is_anchor_entry_name(&entry.file_name()))
 }
 
 impl OutputDirectory {

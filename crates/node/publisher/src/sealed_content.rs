@@ -10,7 +10,9 @@ use respare_coding::compute_checksum;
 use crate::attributes::{Attributes, copy_file, open_for_reading};
 use crate::directory::{OutputDirectory, report_damage};
 use crate::error::{IoContext, IoTolerance, Result};
-use crate::extended_attributes::ExtendedAttributes;
+use crate::extended_attributes::{ExtendedAttributes, copy_extended_attributes};
+use crate::file_copy::copy_content;
+use crate::file_layout::create_file_like;
 use crate::journal::Journal;
 use crate::name::OutputName;
 use crate::nfs;
@@ -45,12 +47,20 @@ pub(crate) fn write_file(
             let mut file = extended.create_file(path)?;
             file.write_all(bytes)?;
             extended.apply(path)?;
+            let attributes = directory.keep_foreign_group(*attributes, &file.metadata()?)?;
             return attributes.apply(&file).map(|()| Some(file));
         }
         Storage::File(name) => name,
     };
     // The sealer has given that file its attributes, and synced it.
     let sealed = directory.get_sealed_path().join(name.as_path());
+    if directory.passes_foreign_group(path.parent().unwrap_or(path))? {
+        let (reader, file) = (open_for_reading(&sealed)?, create_file_like(&sealed, path)?);
+        copy_content(&reader, &file)?;
+        copy_extended_attributes(&reader, &file)?;
+        let attributes = directory.keep_foreign_group(*attributes, &file.metadata()?)?;
+        return attributes.apply(&file).map(|()| Some(file));
+    }
     match nfs::use_current_entry(&sealed, || fs::hard_link(&sealed, path)) {
         Err(error) if error.kind() == ErrorKind::CrossesDevices => {
             copy_file(&sealed, path).map(Some)

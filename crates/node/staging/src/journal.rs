@@ -96,19 +96,20 @@ impl Workspace {
         if matches!(kind, EventKind::Create { is_open: false, .. } | EventKind::Remove) {
             self.remove_published_marker(name)?;
         }
-        if self.journal_writer.journal.has_overflowed || self.is_mpi_scratch_file(name) {
+        let has_overflowed = self.journal_writer.journal.has_overflowed;
+        if has_overflowed && !kind.is_claim() || self.is_mpi_scratch_file(name) {
             return Ok(());
         }
         let writer = &mut self.journal_writer;
         let process = (self.worker_index, writer.process_id);
         writer.first_event_time.get_or_insert_with(Instant::now);
         writer.journal.events.push(Event { name: name.clone(), position, process, kind });
-        if writer.journal.events.len() > MAX_EVENT_COUNT
-            || writer.saved_bytes > MAX_SAVED_BYTES
-                && writer.saved_file_count > MIN_SAVED_FILE_COUNT
+        if !has_overflowed
+            && (writer.journal.events.len() > MAX_EVENT_COUNT
+                || writer.saved_bytes > MAX_SAVED_BYTES
+                    && writer.saved_file_count > MIN_SAVED_FILE_COUNT)
         {
-            let overflowed = Journal { has_overflowed: true, ..Journal::default() };
-            let journal = std::mem::replace(&mut writer.journal, overflowed);
+            let journal = writer.journal.record_overflow();
             self.remove_saved_versions(&journal)?;
         }
         Ok(())

@@ -13,6 +13,7 @@ use respare_publisher::error::{IoContext, Result};
 use respare_publisher::file_system::check_shared_directory;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
+use respare_publisher::remote::has_anchor_entry;
 use respare_publisher::remote::{MountId, find_mount};
 use rustix::fs::{Access as Permission, access};
 use rustix::io::Errno;
@@ -45,6 +46,7 @@ pub fn is_installed(path: &Path) -> bool {
 pub struct ComponentUse {
     pub is_last: bool,
     pub is_change: bool,
+    pub is_open: bool,
     /// Whether a link among the program's own files has led here.
     pub follows_staged_link: bool,
 }
@@ -104,7 +106,8 @@ impl Workspace {
         let published = self.directory.get_published_path(name);
         if usage.is_last
             && published.is_dir()
-            && is_present(&published.join(self.directory.get_anchor_entry_name()))
+            && (is_present(&published.join(self.directory.get_anchor_entry_name()))
+                || usage.is_open && is_result && has_anchor_entry(&published))
             && !published.is_symlink()
             || read_marker(&self.directory.get_tombstone_path(name))?.is_some()
         {

@@ -382,7 +382,7 @@ impl Workspace {
         if is_directory && (name.is_root() || !self.list_entries(name)?.is_empty()) {
             return Err(refuse(libc::ENOTEMPTY));
         }
-        Ok(())
+        self.check_sticky_bit(name)
     }
 
     pub fn remove_entry(&mut self, name: &OutputName, is_directory: bool) -> Result<()> {
@@ -560,6 +560,7 @@ impl Workspace {
         }
         let mut prepare = |location: &Location| match location {
             Location::Staged { name, .. } => {
+                self.check_sticky_bit(name)?;
                 self.prepare_entry_change(name)?;
                 let is_directory = self.find_entry(name)?.map(|entry| entry.metadata.is_dir());
                 Ok::<_, OutputError>((

@@ -355,6 +355,7 @@ impl Server {
                     }
                     result => result?,
                 }
+                self.new_names.claim_locked_names(&mut timeline.workspace, &self.file_locks)?;
                 if let Some(name) = self.new_names.find_collision(&timeline.workspace, is_final)? {
                     self.has_round_failed = true;
                     (self.on_event)(OutputEvent::RoundFailed {
