@@ -36,6 +36,8 @@ pub(crate) struct WorkerSignals {
     /// Whether the ranks have received a SIGTERM that the supervisor has not sent.
     pub has_direct_termination: bool,
     next_poll_at: Option<Instant>,
+    /// That of the previous generation, if this node had one.
+    earlier_checkpoint_interval: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -101,12 +103,12 @@ pub(crate) fn create_counts_part<'a>(
 /// Signals the rank, and its wrapper script if that has a trap. A script without one would die.
 fn send_signal(process: &RankProcess, number: i32) {
     let rank_pid = process.get_rank_pid();
-    let has_trap = process.pid != rank_pid
-        && read_status(process.pid).is_some_and(|status| contains_signal(status.sigcgt, number));
-    let is_running = process.session.is_none() || process.is_connected();
-    for pid in is_running.then_some(rank_pid).into_iter().chain(has_trap.then_some(process.pid)) {
+    if process.session.is_none() || process.is_connected() {
         // SAFETY: the call takes integers. It fails if the process has just exited.
-        unsafe { libc::kill(pid as i32, number) };
+        unsafe { libc::kill(rank_pid as i32, number) };
+    }
+    if process.pid != rank_pid {
+        crate::wrapper_signals::signal_wrapper(process.pid, number);
     }
 }
 
@@ -257,6 +259,9 @@ impl Worker {
 
     pub(crate) fn inherit_unhandled_signals(&mut self, previous: &mut Self) {
         previous.record_unhandled_signals();
+        self.signals.earlier_checkpoint_interval = (previous.checkpoints.sharing)
+            .checkpoint_interval
+            .unwrap_or(previous.signals.earlier_checkpoint_interval);
         for (rank, old_rank) in self.ranks.iter_mut().zip(&previous.ranks) {
             rank.signals.earlier_unhandled_mask = old_rank.signals.final_unhandled_mask
                 & previous.get_earlier_unhandled_mask(old_rank);
@@ -270,6 +275,13 @@ impl Worker {
     /// Returns whether a rollback may have undone the rank's handler for signal `number`.
     pub(crate) fn may_have_lost_handler(&self, index: usize, number: i32) -> bool {
         !contains_signal(self.get_earlier_unhandled_mask(&self.ranks[index]), number)
+    }
+
+    /// Returns whether the rank has had the time to install again any handler that a rollback has undone.
+    pub(crate) fn has_repeated_undone_work(&self, index: usize) -> bool {
+        let undone_time = self.plan.undone_time.max(self.signals.earlier_checkpoint_interval);
+        let timeout = self.context.config.failure_timeout + 2 * undone_time;
+        self.ranks[index].signals.computing_since.is_some_and(|time| time.elapsed() >= timeout)
     }
 
     pub(crate) fn restore_signal_counts(&mut self, shard: &Shard) {

@@ -71,8 +71,11 @@ impl<S: Clone> Participant<S> {
         if !state.is_finished()
             && self.ranks.as_ref().is_none_or(|ranks| ranks.generation != generation)
         {
-            let hold_first_call =
-                state.saved.is_none() && state.get_checkpoint_interval(Duration::ZERO).is_some();
+            if state.has_memory_kill() {
+                context.push_action(Action::Rank(RankCommand::MinimizeMemory));
+            }
+            let hold_first_call = (state.saved.is_none() || state.needs_smaller_snapshots())
+                && state.get_checkpoint_interval(Duration::ZERO).is_some();
             self.ranks = Some(RanksReport {
                 generation,
                 is_first_call_held: hold_first_call,
@@ -95,6 +98,8 @@ impl<S: Clone> Participant<S> {
                     snapshot: saved.statistics.snapshot,
                     stop_requested: saved.stop_requested,
                 }),
+                undone_time: self.lost_time
+                    + state.saved.map_or(Duration::ZERO, |saved| saved.statistics.save_time),
                 hold_first_call,
                 shared_file_system,
             })));
