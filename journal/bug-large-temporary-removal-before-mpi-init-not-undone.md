@@ -21,9 +21,17 @@ only for an update.
 
 ## Fix
 
-Open. The finder proposes: Keep a hard link for a removal or rename, which needs no copy. For a truncation, end the job
-at the restart, as for an update.
+Above the limit for copies, the undo log keeps a removed file by a hard link, if no process can write it and it takes at most an
+eighth of the free space. A rollback renames it back.
+
+A larger file, a truncation and a rename remain (`large-temporary-truncation-not-undone`). A sparse placeholder was rejected: the
+agent does not see a read of a temporary file, so a program that reads the file before it removes it would get zeros. A stop would
+end the many scripts that only clear an earlier job's files.
+
+## Cost
+
+The file keeps its space until the job ends.
 
 ## Test
 
-Case `large-temporary-removal-before-mpi-init-not-undone`, which is expected to fail.
+Case `large-temporary-removal-before-mpi-init-not-undone`.

@@ -21,8 +21,18 @@ changes (by reading).
 
 ## Fix
 
-Open. The finder proposes: Defer that release until the publication too, and that of record locks.
+The release of a lock that the program has taken with a waiting call is deferred until the publication, also if the file itself
+has unpublished changes.
+
+A lock with `LOCK_NB` or `F_SETLK` is not (`nonblocking-lock-released-with-half-of-update`). HDF5 takes one on every file, and its
+reader fails on a locked file at a ready marker. The publisher could ask for each release between two steps, but it would wait for
+an agent's poll once per file, which is minutes for thousands of files per rank. That was not built.
+
+## Cost
+
+At most one more epoch per minute and node. A reader that does not wait can find such a file locked until the end of the
+publication.
 
 ## Test
 
-Case `lock-released-with-unpublished-half-of-update`, which is expected to fail.
+Case `lock-released-with-unpublished-half-of-update`.

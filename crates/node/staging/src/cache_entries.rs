@@ -28,6 +28,10 @@ pub fn get_append_logs_path(entry_path: &Path) -> PathBuf {
     get_marker_path(entry_path, "appends")
 }
 
+pub fn get_linked_file_path(entry_path: &Path) -> PathBuf {
+    get_marker_path(entry_path, "removed")
+}
+
 /// Records a change that has no log, after the cut of `epoch`.
 pub fn add_rewrite(entry_path: &Path, epoch: Epoch) -> io::Result<()> {
     let marker = get_marker_path(entry_path, "rewrites");
@@ -94,6 +98,7 @@ pub fn has_only_foreign_changes(entry_path: &Path, path: &Path, epoch: Epoch) ->
 /// Call it when the entry is removed.
 pub fn remove_markers(entry_path: &Path) {
     let _ = remove_revision(entry_path);
+    let _ = fs::remove_file(get_linked_file_path(entry_path));
     let _ = fs::remove_dir_all(get_append_logs_path(entry_path));
     let _ = fs::remove_file(get_marker_path(entry_path, "rewrites"));
     let _ = fs::remove_dir_all(get_epochs_path(entry_path));

@@ -33,7 +33,7 @@ const MIN_EARLY_UNDO_BYTES: u64 = 4 << 20;
 /// It keeps more in up to this fraction of the available space. A script that removes an earlier job's
 /// large files must get their space.
 const AVAILABLE_SPACE_DIVISOR: u64 = 8;
-/// The limit for a call that discards the content, which a repeated call rarely needs.
+/// The limit of the copies for a call that discards the content, which a repeated call rarely needs.
 const MAX_DISCARDED_UNDO_BYTES: u64 = 256 << 20;
 /// This file among the links to the logs tells the preloaded library that writes without `O_APPEND` can have one.
 const OVERWRITES_MARKER: &str = "overwrites";
@@ -76,6 +76,30 @@ enum HeldAccess {
     Unlogged,
 }
 
+/// What a call does to the content of an existing file.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum CallEffect {
+    #[default]
+    Other,
+    /// It opens the file to append to it or to update it.
+    Update,
+    Truncate,
+    Unlink,
+}
+
+impl CallEffect {
+    fn from_call(call: &PathCall) -> Self {
+        match *call {
+            PathCall::Open { flags, .. } if flags as i32 & libc::O_TRUNC != 0 => Self::Truncate,
+            PathCall::Open { flags, .. } if flags as i32 & (libc::O_RDWR | libc::O_APPEND) != 0 => {
+                Self::Update
+            }
+            PathCall::RemoveFile { .. } => Self::Unlink,
+            _ => Self::Other,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct TemporaryPaths {
     /// Whether the rank saves images, and thus these paths.
@@ -107,10 +131,8 @@ pub struct TemporaryPaths {
     /// The value of `call_count` at the end of the last cut.
     cut_call_count: u64,
     early_undo_bytes: u64,
-    /// Whether the call that is being recorded opens a file to append to it or to update it.
-    is_update_call: bool,
-    /// Whether it opens a file with `O_TRUNC`.
-    is_truncating_call: bool,
+    /// That of the call that is being recorded.
+    call_effect: CallEffect,
     /// The size of `changes` after the last pruning.
     pruned_count: usize,
 }
@@ -168,10 +190,7 @@ impl TemporaryPaths {
         let source = source.as_ref().and_then(|end| directories.find_saved_path(&end.location));
         let is_temporary = find_temporary_path(&target.location).is_some();
         let target = directories.find_saved_path(&target.location);
-        self.is_update_call = matches!(call, PathCall::Open { flags, .. }
-            if *flags as i32 & libc::O_TRUNC == 0 && *flags as i32 & (libc::O_RDWR | libc::O_APPEND) != 0);
-        self.is_truncating_call =
-            matches!(call, PathCall::Open { flags, .. } if *flags as i32 & libc::O_TRUNC != 0);
+        self.call_effect = CallEffect::from_call(call);
         let is_change = match call {
             PathCall::Open { flags, .. } => {
                 let is_file = |path: &Path| path.metadata().map_or(true, |entry| entry.is_file());
@@ -347,7 +366,7 @@ impl TemporaryPaths {
         let is_before_images = !self.is_imaged;
         let change = self.changes.get(path).copied().unwrap_or_else(|| Change {
             is_new: self.is_new(path),
-            is_discarded: is_removal || self.is_truncating_call,
+            is_discarded: is_removal || self.call_effect == CallEffect::Truncate,
             logs_overwrites: false,
             has_undo_entry: false,
             cache_epoch: None,
@@ -368,15 +387,19 @@ impl TemporaryPaths {
             let entry = is_before_images.then(|| path.symlink_metadata().ok()).flatten();
             let length = entry.filter(|entry| entry.is_file()).map_or(0, |entry| entry.len());
             let total_bytes = self.early_undo_bytes + length;
+            let is_update = self.call_effect == CallEffect::Update;
+            let has_space = || total_bytes <= get_available_bytes(path) / AVAILABLE_SPACE_DIVISOR;
             if length == 0
                 || total_bytes <= MIN_EARLY_UNDO_BYTES
-                || (self.is_update_call || total_bytes <= MAX_DISCARDED_UNDO_BYTES)
-                    && total_bytes <= get_available_bytes(path) / AVAILABLE_SPACE_DIVISOR
+                || (is_update || total_bytes <= MAX_DISCARDED_UNDO_BYTES) && has_space()
             {
                 self.early_undo_bytes = total_bytes;
                 change.has_undo_entry = undo_log.add_entry(path)?;
-            } else if self.is_update_call {
+            } else if is_update {
                 change.has_undo_entry = undo_log.add_uncopied_file(path)?;
+            } else if self.call_effect == CallEffect::Unlink && has_space() {
+                self.early_undo_bytes = total_bytes;
+                change.has_undo_entry = undo_log.add_linked_file(path)?;
             }
         }
         if !self.is_logged_call {

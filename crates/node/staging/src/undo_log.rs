@@ -26,6 +26,7 @@ use respare_output_client::private_directories::create_private_directories;
 use respare_output_client::protocol::RESTORED_FILE_PREFIX;
 use respare_publisher::directory::{OWNER_PERMISSIONS, generate_unique_name};
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
+use respare_publisher::other_writers::has_writer;
 use respare_types::{Epoch, Generation, JobId};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
@@ -67,6 +68,8 @@ enum Original {
     },
     /// No snapshot of regions holds the path, so only a rollback to this epoch or an earlier one removes it.
     AbsentAtCut(Epoch),
+    /// A hard link beside the entry keeps the removed file.
+    LinkedFile,
 }
 
 /// The log of one job, as one generation sees it.
@@ -117,6 +120,26 @@ impl UndoLog {
     /// The same without the content. A restart from the beginning fails if the file has changed.
     pub fn add_uncopied_file(&self, path: &Path) -> Result<bool> {
         self.create_entry(path, false)
+    }
+
+    /// The same for the removal of a file, without a copy. Returns `false` also if a process can still write
+    /// that file, or if it cannot be linked.
+    pub fn add_linked_file(&self, path: &Path) -> Result<bool> {
+        let entry_path = self.find_entry_path(path);
+        let entry_path = entry_path.filter(|it| !it.exists() && has_writer(path) == Some(false));
+        let Some(entry_path) = entry_path else { return Ok(false) };
+        let link = cache_entries::get_linked_file_path(&entry_path);
+        let keep_file = || {
+            create_log_directory(entry_path.parent().expect("an entry lies in a directory"))?;
+            create_private_directories(link.parent().expect("a link lies in a directory"))?;
+            let result =
+                tolerate_unreachable(fs::hard_link(path, &link).tolerate(ErrorKind::AlreadyExists));
+            match result.tolerate(ErrorKind::CrossesDevices)?.flatten() {
+                Some(_) => persist_entry(&entry_path, path, Original::LinkedFile, None),
+                None => Ok(false),
+            }
+        };
+        keep_file().context("keep the original of", path)
     }
 
     /// Runs before a rank with regions creates `path` after the cut of `epoch`.
@@ -329,7 +352,10 @@ impl UndoLog {
                         || !matches!(original, Original::UncopiedFile { .. }))
                 {
                     let path = link.get_path(&path);
-                    run_with_writable_parent(&path, || restore_original(&path, original, content))?;
+                    let entry_path = link.get_path(&entry_path);
+                    run_with_writable_parent(&path, || {
+                        restore_original(&entry_path, &path, original, content)
+                    })?;
                 }
                 self.remove_applied_entry(&entry_path, link)?;
             }
@@ -341,6 +367,8 @@ impl UndoLog {
         let logs = link.get_path(&cache_entries::get_append_logs_path(entry_path));
         // `respare verify` needs the logs of the appends that remain.
         remove_logs(&logs, |epoch| epoch >= self.resumed_epoch || !logs.is_symlink())?;
+        let linked_file = cache_entries::get_linked_file_path(entry_path);
+        fs::remove_file(link.get_path(&linked_file)).tolerate(ErrorKind::NotFound)?;
         fs::remove_file(link.get_path(entry_path))
     }
 
@@ -513,6 +541,7 @@ pub fn run_with_writable_parent(
 }
 
 fn restore_original(
+    entry_path: &Path,
     path: &Path,
     original: Original,
     mut content: BufReader<File>,
@@ -527,6 +556,15 @@ fn restore_original(
     };
     match original {
         Original::Absent | Original::AbsentAtCut(_) => remove_path()?,
+        Original::LinkedFile => {
+            let link = cache_entries::get_linked_file_path(entry_path);
+            // An interrupted rollback has moved it back already.
+            if find_entry(&link)?.is_some() {
+                remove_path()?;
+                create_private_directories(path.parent().expect("the path lies in a root"))?;
+                fs::rename(link, path)?;
+            }
+        }
         Original::UncopiedFile { length, modification_time } => {
             let revision = find_entry(path)?.map(|entry| (entry.len(), entry.modified().ok()));
             if revision != Some((length, Some(modification_time))) {
@@ -693,7 +731,7 @@ mod tests {
         assert_eq!(fs::read_to_string(&paths[1]).unwrap(), "original");
         paths.iter().for_each(|path| fs::write(path, "current").unwrap());
         for (path, original, content) in entries {
-            let _ = restore_original(&paused_link.get_path(&path), original, content);
+            let _ = restore_original(&directory, &paused_link.get_path(&path), original, content);
             assert_eq!(fs::read_to_string(path).unwrap(), "current");
         }
         assert!(!paused_link.remove().unwrap());

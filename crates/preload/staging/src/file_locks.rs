@@ -32,6 +32,7 @@ enum LockCall {
     Extend,
     Test,
     ResolveConflict,
+    ExtendBlocking,
 }
 
 /// The variants of `LockKind` in `file_lock.rs`.
@@ -170,11 +171,13 @@ impl LockRequest {
         ];
         let _call = ForwardedCall::begin();
         let mut message = Message::new();
-        let outcome = message.send_lock_call(if call == LockCall::Extend {
-            &fields[..2]
-        } else {
-            &fields
-        })?;
+        let outcome = message.send_lock_call(
+            if matches!(call, LockCall::Extend | LockCall::ExtendBlocking) {
+                &fields[..2]
+            } else {
+                &fields
+            },
+        )?;
         let conflict = message.get_payload().and_then(|bytes| {
             let [lock_type, start, length, owner] =
                 bytes.as_chunks().0.first_chunk()?.map(i64::from_ne_bytes);
@@ -218,7 +221,9 @@ impl LockRequest {
             Some(MAX_RETRY_NANOSECONDS.min(2 * delay))
         }) {
             self.apply_lock(waits)?;
-            let error = match self.forward_lock(LockCall::Extend) {
+            let call =
+                if waits && !is_release { LockCall::ExtendBlocking } else { LockCall::Extend };
+            let error = match self.forward_lock(call) {
                 // These errors say that this generation has ended.
                 Ok(_) | Err(Errno(libc::EIO | libc::ESTALE)) => break,
                 Err(_) if is_release => break,

@@ -126,6 +126,8 @@ pub enum LockCall {
     /// A lock on a file outside the staging directories has a conflict. After [`Reply::Done`] it counts as
     /// acquired, since a fenced agent holds it. Otherwise the process repeats its call.
     ResolveConflict(Lock),
+    /// [`Self::Extend`] after a call that waits for its lock.
+    ExtendBlocking,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,8 +3,8 @@
 //! An epoch that is sealed while the program holds an exclusive lock publishes half of a critical section. The
 //! next holder outside the job must see the rest too, so the agent keeps its lock, and requests an epoch.
 //!
-//! The lock of a file that has unpublished changes itself is not kept. Its reader, such as HDF5, does not wait
-//! for a lock, and can start at a ready marker in the middle of the publication.
+//! The lock of a file that has unpublished changes itself is kept only if the program has taken it with a call
+//! that waits. HDF5 does not wait, and its reader can start at a ready marker in the middle of the publication.
 
 use std::fs::{self, Metadata};
 use std::path::PathBuf;
@@ -37,6 +37,8 @@ enum State {
 #[derive(Default)]
 pub struct DeferredRelease {
     state: State,
+    /// Whether the program has taken the lock with a call that waits.
+    pub is_blocking: bool,
     /// `None` for a directory.
     pub copy_path: Option<PathBuf>,
     /// Of the marker with which another agent of the job asks for the lock.
@@ -76,13 +78,14 @@ impl DeferredRelease {
 
     /// Call it while the program has no lock. `published` is the file that the agent has locked exclusively.
     pub fn record_release(&mut self, published: Option<Metadata>) {
-        let is_published = |file: Metadata| {
+        let may_keep_lock = |file: Metadata| {
             let copy = self.copy_path.iter().find_map(|path| fs::metadata(path).ok());
-            copy.is_none_or(|copy| Revision::from_metadata(&copy).matches(&file))
+            self.is_blocking
+                || copy.is_none_or(|copy| Revision::from_metadata(&copy).matches(&file))
         };
         self.state = match self.state {
             State::Held
-                if published.is_some_and(is_published)
+                if published.is_some_and(may_keep_lock)
                     && remove_file_if_present(&self.request_path).is_ok() =>
             {
                 State::Released

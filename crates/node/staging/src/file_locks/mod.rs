@@ -164,12 +164,19 @@ impl LockTable {
         let may_wait = call.arrival_time.elapsed() < RELEASE_TIMEOUT;
         self.lock_waits().set_generation_path(&workspace.root);
         let result = match *lock_call {
-            LockCall::Extend if self.is_restoring_image(client) => {
+            LockCall::Extend | LockCall::ExtendBlocking if self.is_restoring_image(client) => {
                 self.extend_restored_lock(workspace, client, call, descriptor)?;
                 Ok((Reply::Done, None))
             }
-            LockCall::Extend => {
+            LockCall::Extend | LockCall::ExtendBlocking => {
                 let result = self.extend_locks(workspace, client, descriptor, may_wait);
+                if matches!(lock_call, LockCall::ExtendBlocking)
+                    && let Some(file_id) = descriptor.read_file_id()
+                {
+                    self.lock_entries()
+                        .entry(file_id)
+                        .and_modify(|it| it.release.is_blocking = true);
+                }
                 self.start_polling()?;
                 result.map(|name| (Reply::Done, name))
             }
