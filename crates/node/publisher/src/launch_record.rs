@@ -22,6 +22,8 @@ pub const JOB_TEMPORARY_VARIABLE: &str = "RESPARE_JOB_TMPDIR";
 /// Likewise for `XDG_CACHE_HOME`.
 pub const JOB_CACHE_VARIABLE: &str = "RESPARE_JOB_CACHE_HOME";
 const RECORD_NAME: &str = "launch";
+/// Exists once a rank has created an entry in `TMPDIR`.
+const TEMPORARY_USE_MARKER_NAME: &str = "uses-tmpdir";
 /// A marker with the path of the record's `state_root`, which other users of the directory can read too.
 const ROOT_MARKER_NAME: &str = "state-root";
 
@@ -121,6 +123,18 @@ impl OutputDirectory {
         remove_file_if_present(&temporary)
     }
 
+    pub fn mark_temporary_use(&self) -> Result<()> {
+        let path = self.staging.join(TEMPORARY_USE_MARKER_NAME);
+        symlink("TMPDIR", &path)
+            .tolerate(ErrorKind::AlreadyExists)
+            .map(drop)
+            .context("create", &path)
+    }
+
+    pub fn has_temporary_use(&self) -> Result<bool> {
+        Ok(read_marker(&self.staging.join(TEMPORARY_USE_MARKER_NAME))?.is_some())
+    }
+
     /// Returns the directory of which this one is a copy. `staging` is its staging directory.
     pub(crate) fn find_original(&self, staging: &Path) -> Result<Option<PathBuf>> {
         let Some(LaunchRecord { state_root, .. }) = LaunchRecord::read(staging)? else {
@@ -133,7 +147,14 @@ impl OutputDirectory {
     /// outside names may then no longer be where its relative paths lead. `staging` is its staging directory.
     pub(crate) fn find_previous_path(&self, staging: &Path) -> Result<Option<PathBuf>> {
         let current = self.state_root.canonicalize().context("resolve", &self.state_root)?;
-        let path = read_marker(&staging.join(ROOT_MARKER_NAME))?;
+        let path = match read_marker(&staging.join(ROOT_MARKER_NAME))? {
+            Some(path) => Some(path),
+            // Earlier releases write only the record, which other users cannot read.
+            None => match LaunchRecord::read(staging) {
+                Err(error) if error.get_io_kind() == Some(ErrorKind::PermissionDenied) => None,
+                record => record?.map(|record| record.state_root.path.into()),
+            },
+        };
         Ok(path.filter(|path| !path.canonicalize().is_ok_and(|path| path == current)))
     }
 

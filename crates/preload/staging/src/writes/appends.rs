@@ -6,7 +6,7 @@ use core::sync::atomic::Ordering::SeqCst;
 use core::sync::atomic::{AtomicBool, AtomicU32};
 
 use libc::{O_ACCMODE, O_APPEND, O_TRUNC, iovec, off_t};
-use respare_interpose::{Errno, PathBuffer, SavedErrno, declare_next, interpose_lazily};
+use respare_interpose::{Errno, PathBuffer, SavedErrno, declare_next, interpose};
 
 use super::append_log::{
     LogState, Record, RecordKind, format_link_path, has_entry, has_link, is_unstaged_file,
@@ -15,7 +15,7 @@ use super::append_log::{
 use super::{NO_OFFSET, borrow_parts, count_bytes, read_offset};
 use crate::call_state::{ActiveCall, DisabledCancellation, get_thread_state};
 use crate::environment::{has_agent, is_verify_run};
-use crate::failures::report_full_disk;
+use crate::failures::check_write_result;
 use crate::kernel::{self, Arguments, OwnedDescriptor};
 use crate::streams::{Stream, replace_stream_function};
 use crate::{descriptors, filter, lease};
@@ -252,7 +252,7 @@ pub(crate) unsafe fn record_write_call(
         && kernel::read_status_flags(descriptor) & O_APPEND == 0;
     append.finish(descriptor, result as u64 == byte_count && !is_displaced);
     drop(errno);
-    report_full_disk(descriptor, result)
+    check_write_result(descriptor, result)
 }
 
 /// Call it before `F_SETFL`. No record would follow once `O_APPEND` is cleared, and a cut starts a log
@@ -268,7 +268,7 @@ pub(crate) fn check_new_status_flags(descriptor: c_int, flags: c_int) {
     }
 }
 
-interpose_lazily! {
+interpose! {
     fn lseek | lseek64(file: c_int, offset: off_t, origin: c_int) -> off_t =
         |next| record_seek(file, offset, origin, next(file, offset, origin));
 }

@@ -50,14 +50,14 @@ impl AgentArguments {
 impl JobOptions {
     /// Adopts the launch of `job`. Call it before any thread uses the environment.
     pub fn adopt_launch(&mut self, job: JobId) -> anyhow::Result<Option<LaunchRecord>> {
-        let staging = OutputDirectory::new(&self.output_directory, job).staging;
+        let directory = OutputDirectory::new(&absolute(&self.output_directory)?, job);
         // Its environment could run that user's code with this one's rights.
         anyhow::ensure!(
-            !crate::job_directory::has_other_owner(&staging),
+            !crate::job_directory::has_other_owner(&directory.staging),
             "job {job} in {} belongs to another user",
             self.output_directory.display()
         );
-        let Some(record) = LaunchRecord::read(&staging)? else { return Ok(None) };
+        let Some(record) = LaunchRecord::read(&directory.staging)? else { return Ok(None) };
         let launch_directory = Path::new(&record.launch_directory.path);
         // Where the directory is mounted elsewhere, the claim checks the current one.
         if launch_directory.exists() {
@@ -76,7 +76,7 @@ impl JobOptions {
             // SAFETY: as above.
             unsafe { std::env::set_var(name, value) };
         }
-        super::job_directories::adopt_job_directories(&record.variables)?;
+        super::job_directories::adopt_job_directories(&directory, &record.variables)?;
         if let Some(umask) = record.umask {
             rustix::process::umask(rustix::fs::Mode::from_raw_mode(umask));
         }
