@@ -24,7 +24,7 @@ directories left 2,550 entries. Each further `open` looks up every entry again: 
 
 ## Fix
 
-The listings are in the RAM directory, none is built for `O_PATH`, and unheld ones are emptied; see
+The listings are in the RAM directory, none is built for `O_PATH`, and unheld ones are removed; see
 [staging-footprint-design.md](staging-footprint-design.md).
 
 ## Cost
@@ -33,4 +33,4 @@ One tmpfs inode per listed entry and worker, until 30 s after the listing; count
 
 ## Test
 
-Case `directory-listing-exhausts-inodes`, and `only_expired_views_without_a_holder_lose_their_entries`.
+Case `directory-listing-exhausts-inodes`, and `only_expired_views_without_a_holder_are_removed`.

@@ -15,9 +15,15 @@ worker and for the whole generation.
 | Remove a view when its last holder closes it | No call announces that, and `find` would meet the entries meanwhile. |
 | **Keep the views in the RAM directory** | Chosen. They keep the path `.respare/staging-JOB/generation-G`, so every test for a staged descriptor holds. |
 
-An `O_PATH` descriptor gets a view without entries. A view that no process holds loses its files at the first seal 30 s after its
-last update. The delay covers a process that has the agent's reply but has not opened the path yet. Its directories stay, since a
-child that the agent has not met can have inherited one.
+An `O_PATH` descriptor gets a view without entries. A view that no process holds is removed 30 s after its last request, at a seal
+or after 20,000 new inodes. The delay covers a process that has the agent's reply but has not opened the path yet.
+
+The first version updated one view per directory in place. tmpfs lists entries by their age, so the order then depended on earlier
+listings, and changed with a rollback. Renaming the entries into order would make an open stream skip or repeat some, and sorting
+in the preloaded `readdir` would miss `getdents` and glibc's own callers. So a view gets its entries in the order of their names,
+and a name that does not fit at the end gets a new view under a new root. A superseded view goes after 2 s. The order is not that
+of `mpiexec`, as it was by chance on ext4, and it is reversed between kernels whose tmpfs lists the newest or the oldest entry
+first.
 
 The move had two side effects. `fstatfs`, `fstatvfs`, `fpathconf` and `statx` of such a descriptor would describe the tmpfs, so
 the preloaded library asks about the directory's path. And the cleanup of shared memory segments takes file names in the RAM

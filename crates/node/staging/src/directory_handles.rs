@@ -213,13 +213,11 @@ impl Workspace {
             .own_entries
             .drain(..)
             .try_for_each(|path| remove_file_if_present(&path))?;
-        self.remove_earlier_views()?;
-        if self.directory_handles.moved_directories.is_empty() && !self.listings.has_expired_view()
-        {
+        self.release_views()?;
+        if self.directory_handles.moved_directories.is_empty() {
             return Ok(());
         }
         let held = self.list_held_directories(clients.values());
-        self.listings.release_views(&held.values().flat_map(fs::read_link).collect())?;
         let released =
             self.directory_handles.moved_directories.extract_if(|id, _| !held.contains_key(id));
         released

@@ -1,6 +1,27 @@
 //! The descriptor of a staged directory refers to a listing in RAM.
 
+use crate::Node;
 use crate::overlay::check_scripts;
+
+#[test]
+fn open_stream_and_order_do_not_depend_on_other_listings() {
+    let list = "python3 -c \"import os
+def create_files(directory, names):
+    os.makedirs(directory, exist_ok=True)
+    for name in names: open(f'{directory}/{name}', 'w').close()
+names = [f'file-{index:0200}' for index in range(400)]
+create_files('whole', names)
+create_files('parts', names[1::2])
+stream = os.scandir('parts')
+streamed_names = [next(stream).name]
+create_files('parts', names[::2])
+assert os.listdir('parts') == os.listdir('whole')
+streamed_names += [entry.name for entry in stream]
+assert sorted(name for name in streamed_names if name in names[1::2]) == names[1::2]\"";
+    let mut node = Node::start();
+    let output = node.launch_rank(0, true, list).wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
 
 #[test]
 fn open_directory_has_the_file_system_of_its_path() {
