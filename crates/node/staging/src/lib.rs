@@ -66,6 +66,7 @@ mod split_links;
 mod spool_directory;
 mod static_tools;
 mod step_files;
+mod sticky_directories;
 mod temporary;
 mod temporary_use;
 #[cfg(test)]

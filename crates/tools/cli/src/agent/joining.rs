@@ -51,6 +51,12 @@ impl JobOptions {
     /// Adopts the launch of `job`. Call it before any thread uses the environment.
     pub fn adopt_launch(&mut self, job: JobId) -> anyhow::Result<Option<LaunchRecord>> {
         let directory = OutputDirectory::new(&absolute(&self.output_directory)?, job);
+        // Its environment could run that user's code with this one's rights.
+        anyhow::ensure!(
+            !crate::job_directory::has_other_owner(&directory.staging),
+            "job {job} in {} belongs to another user",
+            self.output_directory.display()
+        );
         let Some(record) = LaunchRecord::read(&directory.staging)? else { return Ok(None) };
         let launch_directory = Path::new(&record.launch_directory.path);
         // Where the directory is mounted elsewhere, the claim checks the current one.
