@@ -33,3 +33,4 @@ One `fstat` per call that a suspension has shortened. Counted, not measured.
 ## Test
 
 Case `forced-cut-shortens-sendfile`.
+A variant for `getrandom` passed without the fix in its one run, so it was dropped, and that call has no test.
