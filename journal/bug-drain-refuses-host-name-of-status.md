@@ -19,8 +19,13 @@ Frequency: 4 of 4; control 0 of 1.
 
 ## Fix
 
-Open. The finder proposes: Match `host_name` first.
+`find_member` first compares the name with the members' host names, with and without their DNS domain. It resolves the
+name unless exactly one matches.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `drain-refuses-host-name-of-status`, which is expected to fail.
+Case `drain-refuses-host-name-of-status`.

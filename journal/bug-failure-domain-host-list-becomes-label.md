@@ -20,9 +20,13 @@ contain blanks.
 
 ## Fix
 
-Open. The finder proposes: If a line has both a comma and a later blank, and the word after the comma looks like a host
-or a range, read a host list or refuse the line. "node01 rack1 u12" likewise gives each node its own domain.
+A comma continues the list of hosts if the next word has a digit, the line has no quotes, and a label follows.
+`node01,rack 2` and `node01,rack2` remain a host and its label.
+
+## Cost
+
+`node01,rack1 u12` now gives the label `u12`; quote such a label.
 
 ## Test
 
-Case `failure-domain-host-list-becomes-label`, which is expected to fail.
+Case `failure-domain-host-list-becomes-label`. The unit test `reads_lines_as_typed` has further lines.

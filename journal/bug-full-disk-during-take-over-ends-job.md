@@ -20,10 +20,13 @@ only serve operators and joining agents.
 
 ## Fix
 
-Open. The finder proposes: Write the join files on a thread that retries until it succeeds. Also seen under Slurm (2 of
-2): 1 to 3 s of EIO at the switch ends the job with "cannot start the supervisor", which is the cause of
-recovery-during-file-system-errors-ends-job with no node failure.
+After a switch, the records for other commands are written by `write_until_success`, which repeats them on a thread
+during a full disk or an outage. The agents' records under Slurm use it too.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `full-disk-during-take-over-ends-job`, which is expected to fail.
+Case `full-disk-during-take-over-ends-job`.

@@ -21,8 +21,12 @@ each agent takes the unlogged signal for its own host's shutdown.
 
 ## Fix
 
-Open. The finder proposes: Make `decide_signal` an urgent decision.
+`decide_signal` is an urgent decision. See [termination-design.md](termination-design.md).
+
+## Cost
+
+None.
 
 ## Test
 
-Case `lost-mount-of-one-worker-blocks-sigterm`, which is expected to fail.
+Case `lost-mount-of-one-worker-blocks-sigterm`.

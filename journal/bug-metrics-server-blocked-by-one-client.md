@@ -21,9 +21,14 @@ incoming_requests ends at tiny_http's first accept error (EMFILE).
 
 ## Fix
 
-Open. The finder proposes: serve each connection with a deadline, bound their number, and retry a failed accept, as
-net/src/endpoint.rs does.
+The server reads each request's header in a task of its own, with a timeout, and closes the connection after its answer.
+The 129th connection closes the oldest, and a failed `accept` is repeated. `tiny_http` has neither timeouts nor a limit,
+so it is no longer used.
+
+## Cost
+
+No keep-alive.
 
 ## Test
 
-Case `metrics-server-blocked-by-one-client`, which is expected to fail.
+Case `metrics-server-blocked-by-one-client`.

@@ -18,9 +18,13 @@ node/process-manager/src/launcher/mod.rs, start_launcher passes `std::env::curre
 
 ## Fix
 
-Open. The finder proposes: Record the path at the agent's start, or store a copy in the job directory.
-tools/cli/src/verify.rs uses `current_exe` too.
+The launcher gets the path without " (deleted)". It starts the proxy on other hosts too, so `/proc/self/exe` is no
+option. The proxy is then the newly installed build.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `mpi-launcher-uses-replaced-respare-executable`, which is expected to fail.
+Case `mpi-launcher-uses-replaced-respare-executable`.

@@ -20,9 +20,13 @@ quorum ends with `GaveUp`.
 
 ## Fix
 
-Open. The finder proposes: Withdraw the requests after `GaveUp` too, if no agent of the job is left. `Interrupted` has
-the same gap, by reading.
+An agent that gives up or is interrupted, and that no launcher answers, runs the cancel command if it finds no live
+agent of the job. Each agent releases its lock before that test, so the last one finds none.
+
+## Cost
+
+On a network file system, such an agent with a `--spare-command` exits up to 15 s later.
 
 ## Test
 
-Case `quorum-loss-skips-spare-cancel-command`, which is expected to fail.
+Case `quorum-loss-skips-spare-cancel-command`.

@@ -21,9 +21,13 @@ like one that is lost for good.
 
 ## Fix
 
-Open. The finder proposes: Count the shards with a running repair as intact, and let the receiver stay until that repair
-has ended, within its drain timeout. With `--parity 2`, two receivers and one failure do the same, by reading.
+`has_signal_quorum` counts the destinations of a running repair as intact for 5 failure timeouts, and a receiver stays
+while its stripe has a repair. See [termination-design.md](termination-design.md).
+
+## Cost
+
+See [termination-design.md](termination-design.md).
 
 ## Test
 
-Case `rebuild-turns-node-sigterm-into-job-sigterm`, which is expected to fail.
+Case `rebuild-turns-node-sigterm-into-job-sigterm`.

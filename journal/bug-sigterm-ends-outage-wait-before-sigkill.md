@@ -21,9 +21,13 @@ the sender allows.
 
 ## Fix
 
-Open. The finder proposes: Wait until a second SIGTERM, SIGINT or the scheduler's grace time. This case also needs the
-fix of sigterm-in-short-outage-writes-no-restart.
+The wait lasts for 12 failure timeouts instead of 5, by default 24 s. See
+[termination-design.md](termination-design.md).
+
+## Cost
+
+See [termination-design.md](termination-design.md).
 
 ## Test
 
-Case `sigterm-ends-outage-wait-before-sigkill`, which is expected to fail.
+Case `sigterm-ends-outage-wait-before-sigkill`.

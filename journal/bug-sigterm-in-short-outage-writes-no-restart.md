@@ -21,9 +21,13 @@ The running ranks get the signal during the outage, and the restart's write fail
 
 ## Fix
 
-Open. The finder proposes: End the retention once the log has the outage, or do not count a retained fault in
-`decide_termination`. The retention also takes 10 s from `--unrecoverable-timeout`.
+The wait of 12 failure timeouts outlasts the retention of 5. See [termination-design.md](termination-design.md). The
+retention itself is unchanged, so the restart comes up to 10 s later than it could.
+
+## Cost
+
+See [termination-design.md](termination-design.md).
 
 ## Test
 
-Case `sigterm-in-short-outage-writes-no-restart`, which is expected to fail.
+Case `sigterm-in-short-outage-writes-no-restart`.

@@ -21,9 +21,13 @@ for this host's shutdown, also when the agent has no leader to ask.
 
 ## Fix
 
-Open. The finder proposes: Without a live leader, wait for up to `DRAIN_TIMEOUT_FACTOR` timeouts. `SignalQuorumTimeout`
-has the same mistake, by reading.
+An agent repeats its timeout while it has no live leader, for SIGTERM and for the signals that need a quorum. The
+launcher's relay waits as long. See [termination-design.md](termination-design.md).
+
+## Cost
+
+See [termination-design.md](termination-design.md).
 
 ## Test
 
-Case `sigterm-without-coordinator-ends-agents`, which is expected to fail.
+Case `sigterm-without-coordinator-ends-agents`.

@@ -20,8 +20,13 @@ tools/cli/src/run/slurm_launcher.rs, run_in_allocation launches once.
 
 ## Fix
 
-Open. The finder proposes: If the steps have ended and no epoch is saved, probe and launch again.
+If a shared step fails before any agent has claimed the job, the launcher probes again, and launches again if that finds
+a further failed node and the layout still fits.
+
+## Cost
+
+One more probe after such a failure.
 
 ## Test
 
-Case `slurm-crash-after-probe-refuses-start`, which is expected to fail.
+Case `slurm-crash-after-probe-refuses-start`.

@@ -20,9 +20,13 @@ tools/cli/src/monitor/mod.rs, drain_nodes prints the same line for every node.
 
 ## Fix
 
-Open. The finder proposes: Say that the host still runs the batch script and must stay up until a take-over or the job's
-end. The case accepts any answer that does not end with "can be serviced."
+`drain` asks Slurm for the batch host of the job's owner, and tells the operator to keep that host up. It warns if Slurm
+does not answer. With `--seeds` it does not know the owner.
+
+## Cost
+
+Two `scontrol` calls per drain under Slurm.
 
 ## Test
 
-Case `slurm-drain-of-batch-host-ends-job`, which is expected to fail.
+Case `slurm-drain-of-batch-host-ends-job`.

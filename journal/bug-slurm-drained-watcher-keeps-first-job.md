@@ -20,10 +20,13 @@ orphans::elect_watcher has one permanent file for all unfinished states, so no a
 
 ## Fix
 
-Open. The finder proposes: Let the second command cancel the first job if that is still running; that also covers a
-batch host that crashes just after the switch, which left a job running once in a random campaign. By reading, a watcher
-that has exited after a mere pause of the launcher blocks the election too.
+A drained agent no longer becomes a watcher, and the second command cancels the first job. See
+[launch-end-design.md](launch-end-design.md).
+
+## Cost
+
+One thread in the second command, which queries Slurm every 30 s until the first job has ended.
 
 ## Test
 
-Case `slurm-drained-watcher-keeps-first-job`, which is expected to fail.
+Case `slurm-drained-watcher-keeps-first-job`.

@@ -21,9 +21,12 @@ srun's opt.c), and does not remove SLURM_EXACT, which all of them read.
 
 ## Fix
 
-Open. The finder proposes: add SLURM_EXACT to TASK_OPTION_VARIABLES. From 24.11 at the latest, SLURM_CPUS_PER_GPU
-implies --exact too.
+`SLURM_EXACT` and `SLURM_CPUS_PER_GPU` are hidden from the agents' `srun`. The ranks still get them.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `slurm-exact-gives-agents-one-cpu`, which is expected to fail.
+Case `slurm-exact-gives-agents-one-cpu`.

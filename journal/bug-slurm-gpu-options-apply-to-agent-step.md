@@ -21,9 +21,14 @@ A step without a request inherits the job's GPUs per task, and has one task (inf
 
 ## Fix
 
-Open. The finder proposes: remove SLURM_GPUS, SLURM_GPU_BIND and SLURM_TRES_BIND, and request each node's GPUs
-explicitly for the agent's step.
+If the job requests its GPUs in total, per task or per socket, each step requests those that `scontrol --details show
+job` lists for its nodes, and the requests and bindings are hidden from its `srun`. A step of several nodes takes their
+smallest count.
+
+## Cost
+
+One `scontrol` call, and one per group of equal nodes, in such a job.
 
 ## Test
 
-Case `slurm-gpu-options-apply-to-agent-step`, which is expected to fail.
+Case `slurm-gpu-options-apply-to-agent-step`.

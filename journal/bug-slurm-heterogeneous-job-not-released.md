@@ -20,9 +20,13 @@ so watch_batch_host concludes that Slurm refuses all steps.
 
 ## Fix
 
-Open. The finder proposes: Probe with the node's component. list_agent_steps also knows only the first component's
-nodes, so it ignores other commands' steps on the others.
+The watcher probes its own node with that node's `--het-group`. `list_agent_steps` still knows only the first
+component's nodes.
+
+## Cost
+
+One `squeue` call per further component and failed probe.
 
 ## Test
 
-Case `slurm-heterogeneous-job-not-released`, which is expected to fail.
+Case `slurm-heterogeneous-job-not-released`.

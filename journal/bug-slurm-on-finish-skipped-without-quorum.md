@@ -21,9 +21,14 @@ only the launcher writes the event.
 
 ## Fix
 
-Open. The finder proposes: Let the watcher, which already decides that no agent is alive before it cancels the job, mark
-the job as finished, write the event and claim the command.
+The watcher gets the outcome of the agent that it replaces. Once the batch host is `DOWN` and no agent is alive, it
+marks the job as finished, writes `job_finished`, runs `--on-finish` unless that is claimed, and then cancels the Slurm
+job.
+
+## Cost
+
+The command starts only after `SlurmdTimeout`.
 
 ## Test
 
-Case `slurm-on-finish-skipped-without-quorum`, which is expected to fail.
+Case `slurm-on-finish-skipped-without-quorum`.

@@ -22,9 +22,13 @@ the program.
 
 ## Fix
 
-Open. The finder proposes: Let the launcher watch its own limit, as on one node (SignalRelay::watch_time_limit); the log
-already merges equal requests.
+With spare requests, the launcher watches the time limit of its own Slurm job. Its request equals that of the agents, so
+the ranks get one signal.
+
+## Cost
+
+One `squeue` call per 10 minutes.
 
 ## Test
 
-Case `slurm-replaced-nodes-miss-stop-signal`, which is expected to fail.
+Case `slurm-replaced-nodes-miss-stop-signal`.

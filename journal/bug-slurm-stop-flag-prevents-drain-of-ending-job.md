@@ -21,10 +21,13 @@ tools/slurm/src/lifetime.rs, TimeLimitWatcher::watch_time_limit returns as soon 
 
 ## Fix
 
-Open. The finder proposes: Drain first, and use `is_logged` only to avoid a second signal. By reading, with
-`--stop-signal` one logged request of a spare job likewise ends the drains of all later ones, and find_due_relocation in
-core/protocol/src/coordinator/handover.rs is off after any SIGUSR1.
+`watch_time_limit` drains first. A logged request only suppresses a second one, and the watcher keeps waiting for a
+spare that can replace its node. Relocations stay off after a request to stop; they only improve the placement.
+
+## Cost
+
+A program that is already writing its restart can be drained meanwhile, which repeats the work during the copy.
 
 ## Test
 
-Case `slurm-stop-flag-prevents-drain-of-ending-job`, which is expected to fail.
+Case `slurm-stop-flag-prevents-drain-of-ending-job`.

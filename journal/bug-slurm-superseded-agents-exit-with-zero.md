@@ -22,8 +22,12 @@ end_superseded_launch.
 
 ## Fix
 
-Open. The finder proposes: Let a superseded agent that has no launcher and has not joined as a spare exit with 75.
+A superseded agent exits with 75, unless a launcher has started it or it has joined as a spare.
+
+## Cost
+
+A script that starts its agents itself gets 75 in place of 0.
 
 ## Test
 
-Case `slurm-superseded-agents-exit-with-zero`, which is expected to fail.
+Case `slurm-superseded-agents-exit-with-zero`.

@@ -21,9 +21,11 @@ tools/cli/src/run/take_over.rs, end_superseded_launch relies on the shell's dyin
 
 ## Fix
 
-Open. The finder proposes: Stop or kill the script's shell before `scancel`, or warn of this in the manual as for `EXIT`
-traps. The unchanged script also cancels its successor wherever find_batch_script fails and the status is 75, as after
-`export ENVIRONMENT=production` (1 of 1); it should skip `scancel` for 75.
+The manual's script now uses `scancel --state=PENDING`, so its later lines cannot end the successor. The case
+`slurm-trapping-script-keeps-successor` reads that line from the manual.
+
+Open: a script that traps SIGTERM and waits for a background command still runs its later lines. Stopping the shell does
+not help, since `scancel` sends SIGCONT. SIGKILL would skip its `EXIT` trap, and sites can forbid ptrace.
 
 ## Test
 

@@ -22,10 +22,13 @@ open request, which is then made again (core/protocol/src/state/membership.rs, a
 
 ## Fix
 
-Open. The finder proposes: Withdraw in that branch, or name the spare jobs after the job instead of the launch; let an
-incoming node answer no request. Such a spare has the first job's `--spare-command`, so every request failed with
-"squeue does not list the job" once it was the requester (2 of 2).
+The second command withdraws the spare jobs of all other launches, after the switch and again at the job's end. A node
+of a waiting launch answers no request.
+
+## Cost
+
+One `scancel` per earlier launch, twice.
 
 ## Test
 
-Case `slurm-take-over-keeps-queued-spare-jobs`, which is expected to fail.
+Case `slurm-take-over-keeps-queued-spare-jobs`.

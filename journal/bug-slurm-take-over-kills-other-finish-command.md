@@ -21,9 +21,13 @@ and runs `--on-finish` after its steps have ended.
 
 ## Fix
 
-Open. The finder proposes: Also wait for the script's other launchers that are not superseded; each already holds a lock
-(hold_batch_step in tools/cli/src/run/batch_script.rs).
+Each `respare run` of a batch script holds a shared lock until it exits or is superseded, and a superseded one waits for
+the exclusive lock before `scancel`.
+
+## Cost
+
+The first job lasts as long as that command.
 
 ## Test
 
-Case `slurm-take-over-kills-other-finish-command`, which is expected to fail.
+Case `slurm-take-over-kills-other-finish-command`.

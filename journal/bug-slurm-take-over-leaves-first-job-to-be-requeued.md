@@ -22,10 +22,15 @@ ends without `scancel` once a probe starts on the rebooted host.
 
 ## Fix
 
-Open. The finder proposes: After a take-over, cancel the first job at once if its launcher does not answer. More
-generally, a successful probe does not show that the script lives: ask the launcher. A job that has succeeded in that
-time is requeued too, and runs the program and `--on-finish` again (1 of 1).
+The second command cancels the first job unless its launcher confirms the hand-over. See
+[launch-end-design.md](launch-end-design.md). Not covered: a batch host that reboots within `SlurmdTimeout` without any
+take-over, which docs/slurm.md lists as fatal.
+
+## Cost
+
+A first job whose batch host pauses for over 3 failure timeouts at the switch is cancelled before its last stdout, which
+the second one prints.
 
 ## Test
 
-Case `slurm-take-over-leaves-first-job-to-be-requeued`, which is expected to fail.
+Case `slurm-take-over-leaves-first-job-to-be-requeued`.

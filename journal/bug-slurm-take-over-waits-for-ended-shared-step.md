@@ -21,8 +21,13 @@ for live. Slurm keeps listing this one, probably because end_steps has killed it
 
 ## Fix
 
-Open. The finder proposes: Ignore the launch's own steps, which `get_step_path` records, as release_allocation does.
+`cancel_superseded_job` ignores the steps that the job's own agents have recorded. See
+[launch-end-design.md](launch-end-design.md).
+
+## Cost
+
+None.
 
 ## Test
 
-Case `slurm-take-over-waits-for-ended-shared-step`, which is expected to fail.
+Case `slurm-take-over-waits-for-ended-shared-step`.

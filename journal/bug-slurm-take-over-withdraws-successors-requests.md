@@ -22,10 +22,13 @@ tools/cli/src/run/observer.rs, find_ending_without_job calls `withdraw_requests`
 
 ## Fix
 
-Open. The finder proposes: Let the new launch make its requests after the previous one has withdrawn its own, or run a
-user's cancel command only at the job's end. A cancel command without `--state=PENDING` would also kill spares that have
-joined.
+A user's `--spare-cancel-command` runs only at the job's end. At a hand-over, only the jobs of `--spares-on-demand` are
+withdrawn, which have a name per launch.
+
+## Cost
+
+A request of the first launch that is still queued can join as a surplus spare.
 
 ## Test
 
-Case `slurm-take-over-withdraws-successors-requests`, which is expected to fail.
+Case `slurm-take-over-withdraws-successors-requests`.

@@ -21,9 +21,13 @@ switch fences all previous nodes. find_due_take_over in handover.rs does not wai
 
 ## Fix
 
-Open. The finder proposes: Let a take-over wait for `min_extra_node_count` nodes as it does for the parity nodes, or
-count only losses since the switch.
+`Counters::has_launch_lost_node` records the fence of a node of the current launch, and the switch resets it.
+`decide_node_shortage` and the simulator's rule use it in place of `fenced`.
+
+## Cost
+
+One more field in the job state.
 
 ## Test
 
-Case `take-over-triggers-min-extra-nodes`, which is expected to fail.
+Case `take-over-triggers-min-extra-nodes`.

@@ -23,9 +23,13 @@ spare's own log, which has another length. By reading, `detach_log` also truncat
 
 ## Fix
 
-Open. The finder proposes: Without a shared file system, let each host record its own start offset per rank and job in
-its staging directory, before its first write, and ignore the record's.
+Without a shared file system, a record's `log_start` is `HOST_LOG_START`. Each host then stores the length of its own
+log in its staging directory before its first write, and uses that offset.
+
+## Cost
+
+One `readlink` per rank and epoch with text, without a shared file system.
 
 ## Test
 
-Case `unshared-spare-overwrites-earlier-jobs-log`, which is expected to fail.
+Case `unshared-spare-overwrites-earlier-jobs-log`.

@@ -43,6 +43,15 @@ Held text beyond 64 MiB goes to an unlinked file in the job directory, in synchr
 The job waits for the same disk, which bounds that memory. Reading the text back from the ranks' logs would save this copy, but needs each log's start
 offset on the wire, and logs that nobody edits.
 
+## The Slurm job of a superseded launch
+
+A launcher that learns of the switch creates `hand-over-JOB-L`, and later cancels its own job. Its successor tries to create the same file
+3 T + 1 s after the switch. If that succeeds, it cancels the first job itself, without waiting for Slurm to set the batch host `DOWN`: a reboot before that would
+requeue the script. Otherwise it keeps watching for the loss of that host. Both ignore the steps of their own job, and wait for those of others.
+A batch host that is only paused is cancelled too. The journal covers its stdout, and the logs are kept.
+
+Disabling the requeue alone was rejected, since the job would keep its nodes until `SlurmdTimeout`.
+
 ## Cost
 
 Counted, not measured: in a Slurm allocation, one `fdatasync` per batch of arriving updates, and one lookup and one `fdatasync` per printed batch.

@@ -49,6 +49,14 @@ pub struct JobConfig {
 impl JobConfig {
     /// The consecutive probes in which a node must be slow.
     pub(crate) const SLOW_PROBE_COUNT: u32 = 5;
+    /// In failure timeouts; see [`Self::get_termination_timeout`].
+    pub const TERMINATION_FACTOR: u32 = 12;
+
+    /// Returns for how long a fault can delay the response to a terminating signal. By default that is below
+    /// the 30 s after which Slurm sends SIGKILL.
+    pub fn get_termination_timeout(&self) -> Duration {
+        Self::TERMINATION_FACTOR * self.failure_timeout
+    }
 
     /// Returns the period of a node's reports to the leader.
     pub(crate) fn get_heartbeat_interval(&self) -> Duration {

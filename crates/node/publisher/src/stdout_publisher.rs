@@ -16,7 +16,7 @@ use crate::attributes::copy_file;
 use crate::claim::{list_claiming_jobs, read_complete_outcome};
 use crate::directory::{
     OutputDirectory, STDOUT_DIRECTORY, find_metadata, generate_unique_name, get_log_name,
-    remove_file_if_present,
+    read_number_marker, remove_file_if_present,
 };
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::last_stdout::EpochStage;
@@ -31,6 +31,10 @@ use crate::record::{Batch, OutputRecord, RankState};
 /// Receives published stdout on a background thread. Once it returns, the update must reach its
 /// reader even if this node dies, as it does through a pipe.
 pub type StdoutSink = Arc<dyn Fn(StdoutUpdate) -> io::Result<()> + Send + Sync>;
+
+/// The `RankState::log_start` without a shared file system, where each host has logs of its own length.
+pub const HOST_LOG_START: u64 = u64::MAX;
+const LOG_STARTS_DIRECTORY: &str = "log-starts";
 
 pub const MAX_CHUNK_BYTES: usize = 256 << 10;
 /// An update is sent once it has this size; one more chunk keeps it below 1 MiB.
@@ -63,6 +67,24 @@ pub fn has_queued_stdout() -> bool {
 
 pub fn get_log_path(directory: &OutputDirectory, rank: Rank) -> PathBuf {
     directory.state_root.join(STDOUT_DIRECTORY).join(get_log_name(rank))
+}
+
+/// Returns the offset in the rank's log at which this job's text begins.
+fn find_log_start(directory: &OutputDirectory, state: &RankState) -> Result<u64> {
+    if state.log_start != HOST_LOG_START {
+        return Ok(state.log_start);
+    }
+    // Each writer on this host reads the marker before its first write, and the first marker stays.
+    let marker = directory.staging.join(LOG_STARTS_DIRECTORY).join(state.rank.to_string());
+    loop {
+        if let Some(offset) = read_number_marker(&marker)? {
+            return Ok(offset);
+        }
+        let length = find_metadata(&get_log_path(directory, state.rank))?.map_or(0, |it| it.len());
+        directory.create_staging_parents(&marker)?;
+        let result = std::os::unix::fs::symlink(length.to_string(), &marker);
+        result.tolerate(ErrorKind::AlreadyExists).context("create", &marker)?;
+    }
 }
 
 /// Returns the path of the link to the copy that [`detach_logs`] makes.
@@ -102,10 +124,11 @@ fn detach_log(directory: &OutputDirectory, state: &RankState) -> Result<()> {
     directory.create_staging_parents(&own_log)?;
     if find_metadata(&own_log)?.is_none() {
         let has_log = find_metadata(&path)?.is_some_and(|metadata| metadata.is_file());
+        let log_start = find_log_start(directory, state)?;
         let create = || {
             let copy =
                 if has_log { copy_file(&path, &temporary) } else { File::create(&temporary) }?;
-            copy.set_len(state.log_start).and_then(|()| copy.sync_all())?;
+            copy.set_len(log_start).and_then(|()| copy.sync_all())?;
             fs::hard_link(&temporary, &own_log).tolerate(ErrorKind::AlreadyExists)
         };
         create().context("copy", &path)?;
@@ -129,7 +152,7 @@ fn write_rank_logs(
 ) -> Result<()> {
     for state in states {
         let mut chunks = batches.iter().flat_map(|batch| get_chunks(batch, state.rank)).peekable();
-        let start_offset = chunks.peek().map(|chunk| state.log_start + chunk.offset);
+        let start_offset = chunks.peek().map(|chunk| chunk.offset);
         if start_offset.is_none() && watermark != StdoutPosition::End {
             continue;
         }
@@ -137,6 +160,7 @@ fn write_rank_logs(
         reach_fault_point()?;
         let file = open_log(directory, &path).context("open", &path)?;
         let Some(start_offset) = start_offset else { continue };
+        let start_offset = find_log_start(directory, state)? + start_offset;
         let mut writer = BufWriter::with_capacity(MAX_CHUNK_BYTES, file);
         writer.seek(SeekFrom::Start(start_offset)).context("write", &path)?;
         for chunk in chunks {

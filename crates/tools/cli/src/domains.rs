@@ -58,6 +58,41 @@ fn is_listed_host(hosts: &str, name: &str) -> bool {
         || contains_host(remove_domain(hosts), name)
 }
 
+/// Returns the first word of `text`, in which a range can have delimiters, and the rest.
+fn split_word(text: &str, is_delimiter: impl Fn(char) -> bool) -> (&str, &str) {
+    let mut is_in_range = false;
+    let end = text.find(|character| {
+        is_in_range = character == '[' || is_in_range && character != ']';
+        !is_in_range && is_delimiter(character)
+    });
+    text.split_at(end.unwrap_or(text.len()))
+}
+
+/// Returns the hosts and ranges of `line`, and its rest. A comma continues the list of hosts, as `sinfo`
+/// prints it, if the next word has a digit, is not quoted, and is followed by a label.
+fn split_hosts(
+    line: &str,
+    is_delimiter: impl Fn(char) -> bool,
+    is_quoted: bool,
+) -> (Vec<&str>, &str) {
+    let (first_host, rest) = split_word(line, &is_delimiter);
+    let (mut hosts, mut remainder) = (vec![first_host], rest);
+    while let Some(text) = remainder.strip_prefix(',').filter(|_| !is_quoted) {
+        let (word, next) = split_word(text, &is_delimiter);
+        if !word.contains(|character: char| character.is_ascii_digit()) {
+            break;
+        }
+        hosts.push(word);
+        remainder = next;
+    }
+    // The other lines have a label after the comma, or too many columns.
+    if remainder.is_empty() || remainder.starts_with(',') {
+        (vec![first_host], rest)
+    } else {
+        (hosts, remainder)
+    }
+}
+
 /// Lines that do not name `host_name`, such as a header, are not interpreted.
 fn find_host_label(text: &str, host_name: &str) -> anyhow::Result<String> {
     let is_delimiter =
@@ -69,15 +104,11 @@ fn find_host_label(text: &str, host_name: &str) -> anyhow::Result<String> {
             index == 0 || !line[index + 1..].starts_with(|next: char| next.is_ascii_digit())
         };
         let end = line.match_indices('#').find(is_comment).map_or(line.len(), |(index, _)| index);
+        let is_quoted = line[..end].contains(['"', '\'']);
         let line = line[..end].replace(['"', '\''], "");
         let line = line.trim_matches(is_delimiter);
-        let mut is_in_range = false;
-        let host_end = line.find(|character| {
-            is_in_range = character == '[' || is_in_range && character != ']';
-            !is_in_range && is_delimiter(character)
-        });
-        let (hosts, label) = line.split_at(host_end.unwrap_or(line.len()));
-        if !is_listed_host(hosts, host_name) {
+        let (hosts, label) = split_hosts(line, is_delimiter, is_quoted);
+        if !hosts.iter().any(|hosts| is_listed_host(hosts, host_name)) {
             continue;
         }
         let label = label.trim_matches(is_delimiter);
@@ -110,6 +141,9 @@ mod tests {
             "# racks\r  node02.example.org:\track 2  # new\r",
             "\"node02\",\"rack 2\"\nnode02 = RACK 2",
             "node[02-99999999999] rack 2",
+            "node[01,03],gpu1 rack 1\ngpu[2-4],node02,login1 rack 2",
+            "node02,gpu[01-02]\track 2",
+            "node02,rack 2",
             "node[01,03] rack 1\nnode[02,04-08] rack 2",
         ] {
             assert_eq!(find_host_label(text, "node02").unwrap(), "rack 2", "{text:?}");

@@ -13,7 +13,7 @@ use rustix::fs::{OFlags, fcntl_getfl};
 
 use crate::console::print_diagnostic;
 
-const RETRY_DELAY: Duration = Duration::from_millis(250);
+pub const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub fn is_temporary_error(error: &io::Error) -> bool {
     is_outage_error(error) || is_disk_full(error.kind())

@@ -18,6 +18,7 @@ use respare_types::event::{EventRecord, Outcome};
 
 use crate::link::AgentMessage;
 use crate::message_spool::{SpoolWriter, get_spool_directory};
+use crate::stdout_writer::{RETRY_DELAY, is_temporary_error};
 
 fn get_address_path(output_directory: &Path, job: JobId, launch_index: usize) -> PathBuf {
     output_directory.join(format!(".respare/launcher-{job}-{launch_index}"))
@@ -32,6 +33,29 @@ pub fn write_launcher_address(
 ) -> anyhow::Result<()> {
     let path = get_address_path(output_directory, job, launch_index);
     crate::secret::write_private_file(&path, address.to_string().as_bytes())
+}
+
+pub fn has_launcher(output_directory: &Path, job: JobId, launch_index: usize) -> bool {
+    read_value(&get_address_path(output_directory, job, launch_index)).is_ok()
+}
+
+/// Calls `write_record`, and after a full disk or an outage repeats it on another thread. The job has the
+/// switch already, and only other commands need its records.
+pub fn write_until_success(write_record: impl Fn() -> anyhow::Result<()> + Send + 'static) {
+    let is_finished = move || match write_record() {
+        Err(error) if error.downcast_ref().is_some_and(is_temporary_error) => false,
+        result => {
+            result.unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            true
+        }
+    };
+    if !is_finished() {
+        std::thread::spawn(move || {
+            while !is_finished() {
+                std::thread::sleep(RETRY_DELAY);
+            }
+        });
+    }
 }
 
 /// Returns the number of the last launch of `job` that has a launcher.

@@ -15,6 +15,7 @@ use respare_types::Layout;
 
 use crate::SiteConfig;
 use crate::components::{AllocatedNode, list_further_components, query_nodes};
+use crate::gpus::{format_gpu_option, is_gpu_variable};
 use crate::step::{AGENT_COUNT_VARIABLE, AGENT_INDEX_VARIABLE};
 use crate::variables::{
     RANK_STEP_VARIABLE, create_script_command, matches_any, remove_variables, save_script_variables,
@@ -24,8 +25,8 @@ use crate::variables::{
 const FIRST_SPECIAL_STEP_ID: u32 = 0xffff_fff0;
 /// They are options for the program's tasks. `srun` would apply them to the agents.
 const TASK_OPTION_VARIABLES: &str = "SLURM_CPUS_PER_TASK* SRUN_CPUS_PER_TASK* SLURM_TRES_PER_TASK* \
-    SLURM_GPUS_PER_TASK* SLURM_NTASKS* SLURM_NPROCS* SLURM_DISTRIBUTION* SLURM_LABELIO SLURM_NNODES* \
-    SLURM_JOB_NUM_NODES*";
+    SLURM_NTASKS* SLURM_NPROCS* SLURM_DISTRIBUTION* SLURM_LABELIO SLURM_NNODES* \
+    SLURM_JOB_NUM_NODES* SLURM_EXACT SLURM_CPUS_PER_GPU*";
 /// `srun` gives them a component's values. Ranks move between components, so all get the script's.
 const COMPONENT_VARIABLES: &str = "SLURM_JOB* SLURM_NODELIST SLURM_NODE_ALIASES SLURM_MEM_PER_*";
 
@@ -304,9 +305,9 @@ pub fn unescape_argument(word: &OsStr) -> &OsStr {
     word.as_bytes().strip_prefix(b":").map_or(word, OsStr::from_bytes)
 }
 
-/// Starts an `srun` that succeeds if a task starts on each of `node_names`. Each prints the step's id.
-pub(crate) fn start_probe(node_names: &[String]) -> io::Result<Child> {
-    run_probe(create_step(node_names, PROBE_NAME))
+/// Starts an `srun` that succeeds if a task starts on `node`. It prints the step's id.
+pub(crate) fn start_probe(node: AllocatedNode) -> io::Result<Child> {
+    run_probe(create_component_step(&[node], PROBE_NAME))
 }
 
 fn run_probe(mut command: Command) -> io::Result<Child> {
@@ -360,7 +361,10 @@ fn create_step(node_names: &[String], step_name: &str) -> Command {
     command.env("SLURM_OOM_KILL_STEP", "0").env("SLURM_WHOLE", "1");
     // An earlier step that has lost a node can hold its CPUs long after its tasks have exited.
     command.env("SLURM_OVERLAP", "1");
-    remove_variables(&mut command, |name| matches_any(name, TASK_OPTION_VARIABLES));
+    command.args(format_gpu_option(node_names));
+    remove_variables(&mut command, |name| {
+        matches_any(name, TASK_OPTION_VARIABLES) || is_gpu_variable(name)
+    });
     command
 }
 

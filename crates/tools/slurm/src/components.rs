@@ -46,6 +46,18 @@ pub(crate) fn list_further_components() -> anyhow::Result<Vec<Component>> {
     (1..read_number("SLURM_HET_SIZE").unwrap_or(1)).map(read_component).collect()
 }
 
+/// Returns the node of this process, which is a task.
+pub(crate) fn find_own_node() -> anyhow::Result<AllocatedNode> {
+    let name = crate::step::read_node_name()?;
+    for component in list_further_components()? {
+        let mut nodes = query_nodes(component.job_id, component.index)?.into_iter();
+        if let Some(node) = nodes.find(|node| node.name == name) {
+            return Ok(node);
+        }
+    }
+    Ok(AllocatedNode { name, component_index: 0 })
+}
+
 /// Returns the nodes that a component still has. Its variables also count those that it has lost.
 pub(crate) fn query_nodes(job_id: u32, component_index: u32) -> anyhow::Result<Vec<AllocatedNode>> {
     let Some(node_list) = query_job(job_id, "%N")?.filter(|list| !list.is_empty()) else {

@@ -8,6 +8,7 @@ mod command;
 mod components;
 pub mod departures;
 pub mod failure_options;
+mod gpus;
 pub mod host_list;
 pub mod launcher;
 pub mod lifetime;

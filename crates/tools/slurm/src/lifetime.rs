@@ -8,6 +8,7 @@ use anyhow::Context;
 use respare_agent::admin::{AdminRequest, send_request};
 use respare_net::Secret;
 use respare_protocol::JobState;
+use respare_protocol::state::Member;
 use respare_publisher::OutputError;
 use respare_types::JobId;
 use respare_types::event::{Outcome, Role};
@@ -39,7 +40,7 @@ pub struct TimeLimitWatcher {
 }
 
 impl TimeLimitWatcher {
-    /// Runs until the job has accepted the request.
+    /// Runs until the job has accepted the request, or for as long as a spare could still replace this node.
     pub fn watch_time_limit(self) -> anyhow::Result<()> {
         wait_for_margin(self.slurm_job_id, self.margin);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -53,20 +54,22 @@ impl TimeLimitWatcher {
             let main_request = create_stop_request(self.signal, launch_index, false);
             let members = state.iter().flat_map(|state| state.members.values());
             let member = members.into_iter().find(|member| member.peer.address == self.address);
+            let is_logged = state.as_ref().is_some_and(|state| {
+                stop_request.is_logged(state) || main_request.is_logged(state)
+            });
+            let may_drain = |member: &Member| {
+                self.is_spare_job || state.iter().any(|it| it.is_incoming(member.peer.incarnation))
+            };
             let next_request = match member {
-                _ if state.as_ref().is_some_and(|state| {
-                    stop_request.is_logged(state) || main_request.is_logged(state)
-                }) =>
-                {
-                    return Ok(());
-                }
+                // The program may continue after a request to stop.
                 Some(member)
-                    if (self.is_spare_job
-                        || state.iter().any(|it| it.is_incoming(member.peer.incarnation)))
+                    if may_drain(member)
                         && (member.role == Role::Spare || state.iter().any(has_replacement)) =>
                 {
                     AdminRequest::Drain(member.node)
                 }
+                Some(member) if is_logged && may_drain(member) => AdminRequest::Status,
+                _ if is_logged => return Ok(()),
                 Some(_) => stop_request,
                 None => AdminRequest::Status,
             };
@@ -171,8 +174,17 @@ pub fn record_owner(
 
 /// Returns the id and the restart count of the Slurm job that has started `job`, or last taken it over.
 pub fn read_owner(output_directory: &Path, job: JobId) -> Option<(u32, u32)> {
-    let read_record = |index| read_value(&get_owner_path(output_directory, job, index)).ok();
-    let content = (1..).map_while(read_record).last().or_else(|| read_record(0))?;
+    let read_record = |index| read_launch_owner(output_directory, job, index);
+    (1..).map_while(read_record).last().or_else(|| read_record(0))
+}
+
+/// Like [`read_owner`], for the launch `launch_index`.
+pub fn read_launch_owner(
+    output_directory: &Path,
+    job: JobId,
+    launch_index: usize,
+) -> Option<(u32, u32)> {
+    let content = read_value(&get_owner_path(output_directory, job, launch_index)).ok()?;
     let (job_id, restart_count) = content.trim().split_once(' ')?;
     job_id.parse().ok().zip(restart_count.parse().ok())
 }

@@ -13,9 +13,9 @@ use respare_types::JobId;
 use crate::SlurmStep;
 use crate::allocation::start_probe;
 use crate::command::{describe_batch_job, expand_node_list, find_field, run_slurm_command};
+use crate::components::{AllocatedNode, find_own_node};
 use crate::lifetime::{get_step_path, read_owner};
 use crate::shared_file::{get_slurm_directory, propose_value, read_value};
-use crate::step::read_node_name;
 
 const QUERY_INTERVAL: Duration = Duration::from_secs(3);
 const PROBE_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -60,15 +60,21 @@ pub fn watch_batch_host(
     output_directory: &Path,
     job: JobId,
     print_diagnostic: fn(&str),
+    finish_job: impl Fn(),
 ) -> anyhow::Result<()> {
     let owner = crate::read_job_id().context("SLURM_JOB_ID is not set")?;
     let mut running_probe: Option<Child> = None;
-    while let Some(obstacle) = release_allocation(output_directory, job, owner, print_diagnostic)? {
+    while let Some(obstacle) =
+        release_allocation(output_directory, job, owner, print_diagnostic, &finish_job)?
+    {
         let Obstacle::BatchHost(batch_host) = obstacle else {
             std::thread::sleep(QUERY_INTERVAL);
             continue;
         };
-        let mut probe = running_probe.map_or_else(|| start_probe(&[batch_host]), Ok)?;
+        let mut probe = running_probe.map_or_else(
+            || start_probe(AllocatedNode { name: batch_host, component_index: 0 }),
+            Ok,
+        )?;
         let deadline = Instant::now() + QUERY_INTERVAL;
         while Instant::now() < deadline {
             std::thread::sleep(PROBE_POLL_INTERVAL);
@@ -78,7 +84,8 @@ pub fn watch_batch_host(
         }
         running_probe = probe.try_wait()?.is_none().then_some(probe);
         if running_probe.is_none() && !can_start_local_task()? {
-            return release_allocation(output_directory, job, owner, print_diagnostic).map(drop);
+            return release_allocation(output_directory, job, owner, print_diagnostic, &finish_job)
+                .map(drop);
         }
     }
     Ok(())
@@ -86,16 +93,17 @@ pub fn watch_batch_host(
 
 /// Returns whether Slurm starts a step on this node. A site's `MaxStepCount` can prevent that.
 fn can_start_local_task() -> anyhow::Result<bool> {
-    Ok(start_probe(&[read_node_name()?])?.wait()?.success())
+    Ok(start_probe(find_own_node()?)?.wait()?.success())
 }
 
 /// Cancels the Slurm job `owner`, which has or had `job`, if Slurm has removed its batch host and no
-/// program runs in it. Returns the obstacle if that can still happen.
+/// program runs in it. It calls `finish_job` before. Returns the obstacle if that can still happen.
 pub fn release_allocation(
     output_directory: &Path,
     job: JobId,
     owner: u32,
     print_diagnostic: fn(&str),
+    finish_job: impl FnOnce(),
 ) -> anyhow::Result<Option<Obstacle>> {
     let Some(BatchJob { id, batch_host, node_names }) = query_batch_job(owner)? else {
         return Ok(None);
@@ -108,13 +116,13 @@ pub fn release_allocation(
     {
         return Ok(Some(Obstacle::BatchHost(batch_host)));
     }
-    let is_own =
-        |&step_id: &u32| read_value(&get_step_path(output_directory, job, owner, step_id)).is_ok();
+    let is_own = |&step_id: &u32| is_step_of_job(output_directory, job, owner, step_id);
     let step_ids = list_agent_steps(&id, &node_names)?;
     if !step_ids.iter().all(is_own) {
         // Only the watcher of the first step's job waits, or two would wait for each other.
         return Ok(step_ids.iter().min().is_some_and(is_own).then_some(Obstacle::OtherJob));
     }
+    finish_job();
     print_diagnostic(&format!(
         "cancelling Slurm job {owner}, which lost its batch host {batch_host}"
     ));
@@ -145,16 +153,47 @@ fn query_batch_job(slurm_job_id: u32) -> anyhow::Result<Option<BatchJob>> {
     }))
 }
 
-/// Cancels the job whose batch script runs this process, once no agent runs in it.
-pub fn cancel_own_job() -> anyhow::Result<()> {
-    let slurm_job_id = crate::read_job_id().context("SLURM_JOB_ID is not set")?;
-    while let Some(BatchJob { id, node_names, .. }) = query_batch_job(slurm_job_id)? {
-        if list_agent_steps(&id, &node_names)?.is_empty() {
-            return run_slurm_command("scancel", &[&id]).map(drop);
+fn is_step_of_job(output_directory: &Path, job: JobId, owner: u32, step_id: u32) -> bool {
+    read_value(&get_step_path(output_directory, job, owner, step_id)).is_ok()
+}
+
+/// Cancels the Slurm job `owner`, from which `job` was taken over, unless it runs the agents of another job.
+/// Returns false in that case. Slurm can keep listing a step of `job` that has lost a node.
+pub fn cancel_superseded_job(
+    output_directory: &Path,
+    job: JobId,
+    owner: u32,
+    print_diagnostic: fn(&str),
+) -> anyhow::Result<bool> {
+    let Some(BatchJob { id, node_names, .. }) = query_batch_job(owner)? else { return Ok(true) };
+    let step_ids = list_agent_steps(&id, &node_names)?;
+    if !step_ids.iter().all(|&step_id| is_step_of_job(output_directory, job, owner, step_id)) {
+        return Ok(false);
+    }
+    print_diagnostic(&format!("cancelling Slurm job {owner}, whose `respare run` does not answer"));
+    run_slurm_command("scancel", &[&id]).map(|_| true)
+}
+
+/// Cancels the job whose batch script runs this process, once no other command of respare runs in it.
+pub fn cancel_own_job(
+    output_directory: &Path,
+    job: JobId,
+    wait_for_other_launchers: impl Fn() -> std::io::Result<()>,
+) -> anyhow::Result<()> {
+    let owner = crate::read_job_id().context("SLURM_JOB_ID is not set")?;
+    loop {
+        wait_for_other_launchers()?;
+        if cancel_superseded_job(output_directory, job, owner, |_| {})? {
+            return Ok(());
         }
         std::thread::sleep(QUERY_INTERVAL);
     }
-    Ok(())
+}
+
+/// Returns the host that runs the script of the Slurm job which has `job`, while that runs.
+pub fn find_batch_host(output_directory: &Path, job: JobId) -> anyhow::Result<Option<String>> {
+    let Some((owner, _)) = read_owner(output_directory, job) else { return Ok(None) };
+    Ok(query_batch_job(owner)?.map(|batch_job| batch_job.batch_host))
 }
 
 /// Omits the steps of a single node that is not among `node_names`, which Slurm keeps listing.

@@ -8,12 +8,15 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
+use respare_publisher::directory::{generate_unique_name, list_directory};
 
 use crate::allocation::{read_number, read_smallest_cpu_count};
 use crate::command::{query_job, read_output, run_slurm_command};
 use crate::lifetime::query_remaining_time;
+use crate::shared_file::get_slurm_directory;
 use crate::variables::{create_script_command, matches_any, remove_variables};
 
+const NAME_PREFIX: &str = "respare-spare";
 const SCRIPT_NAME: &str = "spare.sh";
 /// The fields of `squeue` that a spare job copies, with their options of `sbatch`.
 const COPIED_FIELDS: [(&str, &str); 7] = [
@@ -71,7 +74,24 @@ fn convert_fields(line: &str) -> Vec<String> {
     pairs.map(|((_, option), value)| format!("{option}={value}")).collect()
 }
 
+/// Lists the spare jobs of every launch that has used `output_directory`.
+pub fn list_spare_jobs(output_directory: &Path) -> Vec<SpareJobs> {
+    let paths = list_directory(&get_slurm_directory(output_directory)).unwrap_or_default();
+    let all_jobs = paths.into_iter().map(|directory| SpareJobs { directory });
+    all_jobs.filter(|jobs| jobs.get_job_name().starts_with(NAME_PREFIX)).collect()
+}
+
 impl SpareJobs {
+    pub fn new(output_directory: &Path) -> std::io::Result<Self> {
+        let parent = std::path::absolute(get_slurm_directory(output_directory))?;
+        Ok(Self { directory: parent.join(generate_unique_name(NAME_PREFIX)) })
+    }
+
+    /// Does what [`Self::format_cancel_command`] does.
+    pub fn withdraw_queued_jobs(&self) -> anyhow::Result<()> {
+        run_slurm_command("scancel", &["--state=PENDING", "--name", &self.get_job_name()]).map(drop)
+    }
+
     /// Writes the script with which each spare job runs `command` in the current directory.
     pub fn write_script(&self, command: &[OsString]) -> anyhow::Result<()> {
         let mut script = OsString::from(SCRIPT_HEADER);

@@ -90,6 +90,8 @@ pub(crate) struct Coordinator {
     pub queries: Queries,
     pub detector: Detector,
     reports: BTreeMap<Incarnation, ReceivedReport>,
+    /// By whether any member reports a terminating signal that the log lacks.
+    signal_timer: ChangeTimer<bool>,
     candidates: BTreeMap<Incarnation, Candidate>,
     /// A node that keeps joining and failing must not prolong the wait for further nodes.
     max_member_count: usize,
@@ -159,6 +161,8 @@ impl Coordinator {
             Self::decide_fence,
             Self::decide_lost_mount,
             Self::decide_outage,
+            // An agent takes a signal that the log lacks for the shutdown of its host.
+            Self::decide_signal,
         ];
         let decisions = [
             Self::decide_fatal_error,
@@ -166,7 +170,6 @@ impl Coordinator {
             Self::decide_memory_shortage,
             Self::decide_lost_shard,
             Self::decide_repair,
-            Self::decide_signal,
             Self::decide_rank_failure,
             Self::decide_recovery_completion,
             Self::decide_speculation,

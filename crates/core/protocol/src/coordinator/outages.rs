@@ -29,9 +29,6 @@ const CAUSES: [OutageCause; 4] = [
 /// Nodes recover from an outage at different times. One that stays behind for this many failure
 /// timeouts has a fault of its own.
 pub(crate) const SETTLING_FACTOR: u32 = 15;
-/// The failure timeouts for which an outage can delay the response to SIGTERM. By default that is below
-/// the 30 s after which Slurm sends SIGKILL.
-const TERMINATION_FACTOR: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct OutageTimers {
@@ -223,7 +220,7 @@ impl Coordinator {
             };
         let is_due = is_blocked
             && self.outage_timers.termination.get_elapsed(state.counters.progress_count, now)
-                >= TERMINATION_FACTOR * state.config.failure_timeout;
+                >= state.config.get_termination_timeout();
         let reason = is_due.then(|| state.describe_outage())??;
         Some(Entry::End(Outcome::Failed(format!("SIGTERM has ended the wait for {reason}"))))
     }

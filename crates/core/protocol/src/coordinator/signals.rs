@@ -5,25 +5,35 @@ use std::collections::BTreeSet;
 use respare_types::ranks::{RankFailure, RankFailureKind};
 use respare_types::signal::{JobSignal, SIGTERM};
 
-use super::{Coordinator, View};
+use super::{Coordinator, ReceivedReport, View};
 use crate::JobState;
 use crate::entry::Entry;
 use crate::message::Report;
 use crate::state::{Phase, Stripe};
 
+/// The failure timeouts for which the receivers of a signal wait for a repair that lets them leave. The
+/// program has the rest of the termination timeout for its restart.
+const REPAIR_WAIT_FACTOR: u32 = 5;
+
 impl Coordinator {
-    pub(super) fn decide_signal(&mut self, View { state, .. }: View) -> Option<Entry> {
+    pub(super) fn decide_signal(&mut self, View { state, now, .. }: View) -> Option<Entry> {
         if state.phase != Phase::Running {
             return None;
         }
+        let has_receiver = self.reports.values().any(|ReceivedReport { report, .. }| {
+            report.is_terminating && !state.has_signal_number(SIGTERM)
+                || report.signal.is_some_and(|it| it.needs_quorum && !state.has_signal(&it))
+        });
+        let awaits_repair = self.signal_timer.get_elapsed(has_receiver, now)
+            < REPAIR_WAIT_FACTOR * state.config.failure_timeout;
         let termination = self
-            .has_signal_quorum(state, |report| report.is_terminating)
+            .has_signal_quorum(state, awaits_repair, |report| report.is_terminating)
             .then(|| JobSignal { is_broadcast: true, ..JobSignal::create_shared(SIGTERM, false) });
         let is_for_job = |signal: &JobSignal| {
             // Once the log has the number, this can be a late copy, which must not end its node.
             !signal.needs_quorum
                 || state.has_signal_number(signal.number)
-                || self.has_signal_quorum(state, |report| {
+                || self.has_signal_quorum(state, awaits_repair, |report| {
                     report.signal.is_some_and(|other| other.number == signal.number)
                 })
         };
@@ -33,8 +43,14 @@ impl Coordinator {
     }
 
     /// A terminating signal also means that one node, or one rack, is shutting down. If the job cannot
-    /// survive that, the program gets the time that remains for its restart.
-    fn has_signal_quorum(&self, state: &JobState, has_signal: impl Fn(&Report) -> bool) -> bool {
+    /// survive that, the program gets the time that remains for its restart. With `awaits_repair`, the
+    /// shards that are being rebuilt count as intact.
+    fn has_signal_quorum(
+        &self,
+        state: &JobState,
+        awaits_repair: bool,
+        has_signal: impl Fn(&Report) -> bool,
+    ) -> bool {
         let is_receiver =
             |holder| !state.is_incoming(holder) && self.get_report(holder).is_some_and(&has_signal);
         // A promoted parity node holds two slots. Vacant slots count as nodes without the signal, so
@@ -44,11 +60,17 @@ impl Coordinator {
         let slot_count: usize = state.stripes.iter().map(|stripe| stripe.slots.len()).sum();
         2 * receivers.len() > slot_count
             || state.stripes.iter().any(|stripe| {
+                if !stripe.get_holders().any(is_receiver) {
+                    return false;
+                }
+                let mut stripe = stripe.clone();
+                let repair = stripe.repair.take().filter(|_| awaits_repair);
+                for index in repair.into_iter().flat_map(|repair| repair.destinations) {
+                    stripe.slots[index as usize].intact_since = Some(state.index);
+                }
                 let can_wait =
-                    !state.spare_requests.is_empty() && state.can_decode(stripe, is_receiver);
-                stripe.get_holders().any(is_receiver)
-                    && !state.can_lose(stripe, is_receiver)
-                    && !can_wait
+                    !state.spare_requests.is_empty() && state.can_decode(&stripe, is_receiver);
+                !state.can_lose(&stripe, is_receiver) && !can_wait
             })
     }
 

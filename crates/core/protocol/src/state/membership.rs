@@ -20,12 +20,15 @@ impl JobState {
             return;
         }
         let node = node.unwrap_or(self.counters.next_node);
-        // Any new node answers the oldest request; a fenced node that returns answers none.
-        if node >= self.counters.next_node && self.spare_requests.pop_first().is_some() {
+        let launch = launch.unwrap_or(self.launch);
+        // Any new node of this launch answers the oldest request; a fenced node that returns answers none.
+        if node >= self.counters.next_node
+            && launch == self.launch
+            && self.spare_requests.pop_first().is_some()
+        {
             self.counters.failed_request_count = 0;
         }
         self.counters.next_node = self.counters.next_node.max(NodeId(node.0 + 1));
-        let launch = launch.unwrap_or(self.launch);
         let member = Member {
             peer,
             node,
@@ -184,6 +187,7 @@ impl JobState {
         // A job that has yet to start may need the node.
         let is_final = member.is_draining && self.phase == Phase::Running;
         self.fenced.insert(incarnation, is_final || *reason == FenceReason::Drained);
+        self.counters.has_launch_lost_node |= member.launch == self.launch;
         if let FenceReason::BrokenLinks(nodes) = reason {
             self.broken_links.insert(member.node, nodes.clone());
         }

@@ -174,6 +174,8 @@ pub struct Counters {
     pub file_system_wait_time: Duration,
     /// Whether the job has got SIGTERM since then, other than as an early request to stop.
     pub has_pending_termination: bool,
+    /// Whether a node of the current launch has been fenced since that launch has the job.
+    pub has_launch_lost_node: bool,
     /// The number of the last request for a spare.
     pub last_spare_request: u32,
     /// Requests for spares that have failed since a new node last joined.

@@ -72,7 +72,7 @@ impl Checker<'_> {
         assert!(
             state.counters.last_epoch == previous.counters.last_epoch
                 || state.stop_requested
-                || previous.fenced.is_empty()
+                || !previous.counters.has_launch_lost_node
                 || previous.count_extra_nodes().max(state.count_extra_nodes())
                     >= state.config.min_extra_node_count as usize,
             "spares: the job continues below --min-extra-nodes"

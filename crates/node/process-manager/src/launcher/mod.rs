@@ -9,12 +9,14 @@ pub(crate) mod proxy;
 mod relay;
 
 use std::collections::HashMap;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::SocketAddr;
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
@@ -84,6 +86,16 @@ impl Drop for LauncherProcess {
     }
 }
 
+/// Returns the path of this executable, at which an installation may since have put another file. The
+/// launcher starts it on other hosts too, so `/proc/self/exe` is no substitute.
+fn find_installed_executable() -> io::Result<PathBuf> {
+    let path = std::env::current_exe()?;
+    Ok(match path.as_os_str().as_bytes().strip_suffix(b" (deleted)") {
+        Some(original) if !path.exists() => OsStr::from_bytes(original).into(),
+        _ => path,
+    })
+}
+
 fn start_launcher(context: &GenerationContext, launcher: &str) -> io::Result<LauncherProcess> {
     let workers = context.exchange.get_workers();
     let hosts: Vec<_> = workers.iter().map(|peer| peer.address.ip().to_string()).collect();
@@ -99,7 +111,7 @@ fn start_launcher(context: &GenerationContext, launcher: &str) -> io::Result<Lau
     let mut command = Command::new("sh");
     command
         .args(["-c", &format!("exec env {} \"$@\"", launcher.trim()), "--mpi-launcher"])
-        .arg(std::env::current_exe()?)
+        .arg(find_installed_executable()?)
         .args([LAUNCHER_PROXY_SUBCOMMAND, &context.namespace, &rank_counts.join(",")])
         .env("RESPARE_RANK_COUNT", context.layout.rank_count.to_string())
         .env("RESPARE_RANKS_PER_NODE", layout.ranks_per_node.to_string())

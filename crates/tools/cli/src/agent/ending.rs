@@ -1,6 +1,6 @@
 //! What `respare agent` does after it has left its job, and its exit status.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -14,11 +14,14 @@ use respare_agent::admin::AdminRequest;
 use respare_agent::diagnostics::flush_diagnostics;
 use respare_agent::signals::{list_termination_signals, watch_signals};
 use respare_protocol::state::Phase;
+use respare_publisher::liveness::has_live_agents;
 use respare_publisher::stdout_publisher::has_queued_stdout;
-use respare_publisher::{has_staged_output, read_complete_outcome};
+use respare_publisher::{
+    has_job_ended, has_staged_output, mark_job_finished, read_complete_outcome,
+};
 use respare_slurm::{lifetime, orphans};
 use respare_types::JobId;
-use respare_types::event::Outcome;
+use respare_types::event::{EventRecord, Outcome};
 use respare_types::signal::SIGTERM;
 
 use super::AgentArguments;
@@ -26,9 +29,11 @@ use super::reporter::{DirectReporter, warn_on_error};
 use crate::console::{
     get_signal_exit_code, print_diagnostic, report_outcome, report_unpublished_output,
 };
+use crate::events::EventWriter;
 use crate::finish_command::{claim_finish_command, record_finish_end, run_finish_command};
 use crate::link::AgentMessage;
 use crate::monitor::JobLocation;
+use crate::run::HANDED_OVER_STATUS;
 use crate::spares::SpareCommands;
 
 pub const RELEASE_SUBCOMMAND: &str = "release-allocation";
@@ -41,12 +46,38 @@ pub struct ReleaseArguments {
     job: u64,
     exit_status: u8,
     output_directory: PathBuf,
+    /// The outcome, as JSON, of a job that has ended without a coordinator.
+    #[arg(long)]
+    lost_outcome: Option<String>,
+    #[arg(long)]
+    events: Option<PathBuf>,
+    #[arg(long)]
+    on_finish: Option<OsString>,
 }
 
 pub fn release_allocation(arguments: ReleaseArguments) -> ExitCode {
-    let ReleaseArguments { job, exit_status, output_directory } = arguments;
-    warn_on_error(orphans::watch_batch_host(&output_directory, JobId(job), print_diagnostic));
-    exit_status.into()
+    let (directory, job) = (&arguments.output_directory, JobId(arguments.job));
+    let finish_job = || warn_on_error(finish_lost_job(&arguments));
+    warn_on_error(orphans::watch_batch_host(directory, job, print_diagnostic, finish_job));
+    arguments.exit_status.into()
+}
+
+/// Does what the lost launcher would have done for a job without a quorum. Call it once no agent is left.
+fn finish_lost_job(arguments: &ReleaseArguments) -> anyhow::Result<()> {
+    let (directory, job) = (&arguments.output_directory, JobId(arguments.job));
+    let Some(outcome) = &arguments.lost_outcome else { return Ok(()) };
+    let owner = lifetime::read_owner(directory, job).map(|(owner, _)| owner);
+    if has_job_ended(directory, job) || owner != respare_slurm::read_job_id() {
+        return Ok(());
+    }
+    let outcome: Outcome = serde_json::from_str(outcome)?;
+    mark_job_finished(directory, job, &outcome)?;
+    let mut events = EventWriter::open_shared(arguments.events.as_deref())?;
+    events.write_event(&EventRecord::create_now(outcome.to_event(), None));
+    if let Some(script) = &arguments.on_finish {
+        finish_without_launcher(script, directory, job, &outcome, |it| events.write_event(&it));
+    }
+    Ok(())
 }
 
 pub(super) fn end_agent(
@@ -61,6 +92,15 @@ pub(super) fn end_agent(
     let is_silent = is_reported && arguments.launcher_port.is_some();
     let is_interrupted = matches!(exit, AgentExit::Interrupted(_));
     let has_job_ended = matches!(exit, AgentExit::JobEnded(_));
+    let is_superseded = matches!(exit, AgentExit::Superseded(_));
+    // Without a coordinator, the last agent of the job withdraws its requests.
+    if let Some((commands, job)) = spare_commands.zip(job)
+        && matches!(exit, AgentExit::GaveUp(_) | AgentExit::Interrupted(_))
+        && !is_silent
+        && has_live_agents(directory, job, Duration::ZERO).is_ok_and(|is_live| !is_live)
+    {
+        commands.withdraw_requests(job, Duration::ZERO);
+    }
     let is_leader = reporter.has_reported_end.load(Ordering::Relaxed);
     let missed_outcome = job.and_then(|job| match exit {
         AgentExit::GaveUp(_) => read_complete_outcome(directory, job),
@@ -98,17 +138,23 @@ pub(super) fn end_agent(
         }
         (AgentExit::Drained | AgentExit::Superseded(_), _) => {
             if !is_silent {
-                print_diagnostic("this node is drained");
+                print_diagnostic(match is_superseded {
+                    true => "`respare run --take-over` has taken the job over",
+                    false => "this node is drained",
+                });
             }
             // After a take-over, no other agent is left in this allocation.
             if let Some((job, step)) = job.zip(reporter.owner_step.as_ref())
+                && is_superseded
                 && !is_reported
                 && reporter.link.is_some()
                 && orphans::elect_watcher(directory, job, step)
             {
-                become_watcher(directory, job, 0);
+                become_watcher(arguments, job, 0, None);
             }
-            return Ok(ExitCode::SUCCESS);
+            // The script that has started the job must not continue as after its end.
+            let is_launch = is_superseded && arguments.launcher_port.is_none() && !arguments.join;
+            return Ok(if is_launch { HANDED_OVER_STATUS.into() } else { ExitCode::SUCCESS });
         }
         (AgentExit::Interrupted(signal), _) => {
             reporter.report_interruption(signal);
@@ -129,13 +175,14 @@ pub(super) fn end_agent(
         match arguments.node.on_finish.as_deref().filter(|_| has_job_ended) {
             // The agent that runs the command releases the allocation afterwards.
             Some(script) => {
-                let has_run = finish_without_launcher(
-                    script,
-                    reporter,
-                    job,
-                    &outcome,
-                    arguments.job.failure_timeout,
-                );
+                // The command belongs in the allocation of the script, if a voter is left there.
+                if step.is_none() {
+                    std::thread::sleep(arguments.job.failure_timeout * 3);
+                }
+                let write_event =
+                    |record| reporter.events.lock().expect("no writer panics").write_event(&record);
+                let has_run =
+                    finish_without_launcher(script, directory, job, &outcome, write_event);
                 (has_run && step.is_some(), has_run)
             }
             None => {
@@ -143,21 +190,37 @@ pub(super) fn end_agent(
             }
         };
     if is_watcher {
-        become_watcher(directory, job, outcome.get_exit_status());
+        let lost_outcome = (!has_job_ended && reporter.link.is_some()).then_some(&outcome);
+        become_watcher(arguments, job, outcome.get_exit_status(), lost_outcome);
     } else if let Some((owner, _)) = lifetime::read_owner(directory, job).filter(|_| may_release) {
         warn_on_error(
-            orphans::release_allocation(directory, job, owner, print_diagnostic).map(drop),
+            orphans::release_allocation(directory, job, owner, print_diagnostic, || {}).map(drop),
         );
     }
     Ok(exit_code)
 }
 
 /// The wait can take minutes, and a new program frees the agent's memory and connections.
-fn become_watcher(output_directory: &Path, job: JobId, exit_status: u8) {
+fn become_watcher(
+    arguments: &AgentArguments,
+    job: JobId,
+    exit_status: u8,
+    lost_outcome: Option<&Outcome>,
+) {
     flush_diagnostics();
+    let lost_outcome = lost_outcome.and_then(|outcome| serde_json::to_string(outcome).ok());
+    let options = [
+        ("--lost-outcome=", lost_outcome.map(OsString::from)),
+        ("--events=", arguments.job.events.clone().map(OsString::from)),
+        ("--on-finish=", arguments.node.on_finish.clone()),
+    ];
     let result = crate::executables::create_own_command().and_then(|mut command| {
-        command.args([RELEASE_SUBCOMMAND, "--", &job.0.to_string(), &exit_status.to_string()]);
-        Err(command.arg(output_directory).exec())
+        command.arg(RELEASE_SUBCOMMAND);
+        for (name, value) in options {
+            command.args(value.map(|value| OsString::from_iter([name.into(), value])));
+        }
+        command.args(["--", &job.0.to_string(), &exit_status.to_string()]);
+        Err(command.arg(&arguments.job.output_directory).exec())
     });
     warn_on_error(result.context("cannot watch the batch host"));
 }
@@ -165,16 +228,11 @@ fn become_watcher(output_directory: &Path, job: JobId, exit_status: u8) {
 /// Runs the `--on-finish` command `script` unless another process does, and returns whether this one has.
 fn finish_without_launcher(
     script: &OsStr,
-    reporter: &DirectReporter,
+    directory: &Path,
     job: JobId,
     outcome: &Outcome,
-    failure_timeout: Duration,
+    write_event: impl FnMut(EventRecord),
 ) -> bool {
-    let directory = &reporter.output_directory;
-    // The command belongs in the allocation of the script, if a voter is left there.
-    if reporter.owner_step.is_none() {
-        std::thread::sleep(failure_timeout * 3);
-    }
     // The voters leave only once the output is complete.
     if has_staged_output(directory, job) || !claim_finish_command(directory, job) {
         return false;
@@ -183,8 +241,6 @@ fn finish_without_launcher(
     let open_log =
         || File::options().create(true).append(true).open(directory.join(".respare/on-finish.log"));
     let outputs = [(); 2].map(|()| open_log().map_or_else(|_| Stdio::null(), Stdio::from));
-    let write_event =
-        |record| reporter.events.lock().expect("no writer panics").write_event(&record);
     run_finish_command(script, outcome.get_exit_status(), outputs, write_event);
     warn_on_error(record_finish_end(directory, job));
     true

@@ -10,7 +10,7 @@ mod reporter;
 
 use std::path::Path;
 use std::process::ExitCode;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -147,6 +147,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         link: launcher_address.map(start_link).transpose()?,
         stdout: Mutex::new(launcher_address.is_none().then(StdoutWriter::open).transpose()?),
         stdout_timeout: options.get_start_timeout(),
+        has_stdout_failed: AtomicBool::new(false),
         own_ip: address.ip(),
         stdin: (!arguments.join).then(|| stdin.clone()),
         events: Mutex::new(EventWriter::open_shared(options.events.as_deref())?),
@@ -200,7 +201,13 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     }
     let exit = respare_agent::run_agent(&config, &listener)?;
     drop((cleanup, listener));
-    ending::end_agent(&arguments, &reporter, spare_commands.as_deref(), exit)
+    let exit_code = ending::end_agent(&arguments, &reporter, spare_commands.as_deref(), exit)?;
+    let has_stdout_failed = reporter.has_stdout_failed.load(Ordering::Relaxed);
+    Ok(if exit_code == ExitCode::SUCCESS && has_stdout_failed {
+        ExitCode::FAILURE
+    } else {
+        exit_code
+    })
 }
 
 /// Returns the shell command that runs `srun` through this executable.

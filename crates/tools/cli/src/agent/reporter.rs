@@ -5,7 +5,7 @@ use crate::link::{AgentMessage, LauncherLink};
 use crate::message_spool::get_spool_directory;
 use crate::stdin::Spool;
 use crate::stdout_writer::StdoutWriter;
-use crate::take_over::write_launcher_address;
+use crate::take_over::{write_launcher_address, write_until_success};
 use anyhow::Context;
 use respare_agent::Reporter;
 use respare_publisher::{StdoutUpdate, check_output_directory, get_staged_logs_path};
@@ -27,6 +27,7 @@ pub struct DirectReporter {
     pub stdout: Mutex<Option<StdoutWriter>>,
     /// How long a write to stdout waits for space or for its file system.
     pub stdout_timeout: Duration,
+    pub has_stdout_failed: AtomicBool,
     pub own_ip: IpAddr,
     pub events: Mutex<EventWriter>,
     pub host_name: String,
@@ -60,16 +61,15 @@ impl DirectReporter {
     }
 
     fn record_launch(&self, job: JobId, launch_index: usize) {
-        let Some(step) = &self.owner_step else { return };
-        let directory = &self.output_directory;
-        warn_on_error(lifetime::record_owner(directory, job, launch_index, step));
-        if let Some(mut address) = self.link.as_ref().map(|link| link.address) {
-            // The launcher is then on this host, and listens on every interface.
-            if address.ip().is_loopback() {
-                address.set_ip(self.own_ip);
-            }
-            warn_on_error(write_launcher_address(directory, job, launch_index, address));
-        }
+        let Some(step) = self.owner_step.clone() else { return };
+        let directory = self.output_directory.clone();
+        let mut address = self.link.as_ref().map(|link| link.address);
+        // The launcher is then on this host, and listens on every interface.
+        address.iter_mut().filter(|it| it.ip().is_loopback()).for_each(|it| it.set_ip(self.own_ip));
+        write_until_success(move || {
+            lifetime::record_owner(&directory, job, launch_index, &step)?;
+            address.map_or(Ok(()), |it| write_launcher_address(&directory, job, launch_index, it))
+        });
     }
 
     pub fn print_unpublished_path(&self) {
@@ -119,6 +119,7 @@ impl Reporter for DirectReporter {
             // Later text would hide the gap. A reader that has left has seen enough, as `head` has.
             *stdout = None;
             if error.kind() != ErrorKind::BrokenPipe {
+                self.has_stdout_failed.store(true, Ordering::Relaxed);
                 crate::console::print_diagnostic(&format!(
                     "WARNING: cannot write to stdout: {error}; the output directory has the ranks' logs"
                 ));

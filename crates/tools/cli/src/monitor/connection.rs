@@ -56,6 +56,12 @@ pub struct JobView {
 }
 
 impl JobView {
+    /// Returns `None` unless a batch script has launched the job, and its directory is known.
+    pub fn find_batch_host(&self) -> anyhow::Result<Option<String>> {
+        let Some(directory) = &self.directory else { return Ok(None) };
+        respare_slurm::orphans::find_batch_host(directory, self.state.job)
+    }
+
     /// Returns the nodes whose agents listen on `host`. If there are none, returns those that report
     /// `host` as another address of their host within `REQUEST_TIMEOUT`.
     pub fn find_host_nodes(&self, host: IpAddr) -> anyhow::Result<Vec<NodeId>> {

@@ -1,17 +1,18 @@
 //! The commands for a running job: `status`, `tail`, `metrics`, `drain` and `stop`.
 
 mod connection;
+mod http_server;
 mod metrics;
 mod status;
 mod tail;
 
 use std::collections::BTreeMap;
 use std::io::IsTerminal;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, bail, ensure};
 use respare_agent::admin::AdminRequest;
 use respare_protocol::state::Member;
 use respare_types::NodeId;
@@ -105,24 +106,20 @@ pub fn serve_metrics(arguments: &MetricsArguments) -> anyhow::Result<ExitCode> {
             format_metrics(Some(&fetch_status(&arguments.location)?)).trim_end(),
         );
     };
-    let address = match address.trim().parse() {
+    let address: SocketAddr = match address.trim().parse() {
         Ok(port) => (Ipv4Addr::LOCALHOST, port).into(),
         Err(_) => crate::network::resolve_address("--listen", address, None)?,
     };
-    let server = tiny_http::Server::http(address)
-        .map_err(|error| anyhow!("cannot listen on {address}: {error}"))?;
+    let listener =
+        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     crate::console::print_diagnostic(&format!(
         "serving metrics on http://{}/metrics",
-        server.server_addr()
+        listener.local_addr()?
     ));
-    let content_type: tiny_http::Header =
-        format!("Content-Type: {}", metrics::CONTENT_TYPE).parse().expect("the header is valid");
-    for request in server.incoming_requests() {
-        let text = format_metrics(fetch_status(&arguments.location).ok().as_ref());
-        // The scraper may have timed out.
-        let _ = request
-            .respond(tiny_http::Response::from_string(text).with_header(content_type.clone()));
-    }
+    let location = arguments.location.clone();
+    http_server::serve_text(listener, metrics::CONTENT_TYPE, move || {
+        format_metrics(fetch_status(&location).ok().as_ref())
+    })?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -159,15 +156,31 @@ pub fn request_stop(
     })
 }
 
+/// Returns whether `name` is the host name of `member`, with or without its DNS domain.
+fn is_on_host(member: &Member, name: &str) -> bool {
+    let short_name = member.host_name.split('.').next().unwrap_or_default();
+    [&*member.host_name, short_name].iter().any(|own_name| own_name.eq_ignore_ascii_case(name))
+}
+
 fn find_member<'a>(view: &'a JobView, name: &str) -> anyhow::Result<&'a Member> {
     let state = &view.state;
     let member = match name.parse() {
         Ok(number) => state.find_node(NodeId(number)),
         Err(_) => {
-            let host = crate::network::resolve_address("the node", name, Some(0))
-                .map_err(|_| anyhow!("{name:?} is neither a node's number nor a host; `respare status` lists the nodes"))?
-                .ip();
-            let nodes = view.find_host_nodes(host)?;
+            let members = state.members.values().filter(|member| is_on_host(member, name));
+            let mut nodes = Vec::from_iter(members.map(|member| member.node));
+            // Hosts in containers can share one name.
+            if nodes.len() != 1 {
+                nodes = match crate::network::resolve_address("the node", name, Some(0)) {
+                    Ok(address) => Some(view.find_host_nodes(address.ip())?)
+                        .filter(|it| !it.is_empty())
+                        .unwrap_or(nodes),
+                    Err(_) if !nodes.is_empty() => nodes,
+                    Err(_) => bail!(
+                        "{name:?} is neither a node's number nor a host; `respare status` lists the nodes"
+                    ),
+                };
+            }
             ensure!(nodes.len() <= 1, "several nodes run on {name}; give the node's number");
             nodes.first().and_then(|&node| state.find_node(node))
         }
@@ -203,8 +216,20 @@ pub fn drain_nodes(
         location.send_request(AdminRequest::Drain(member.node))?;
     }
     members.values().try_for_each(|member| wait_for_drain(location, &view, member))?;
-    let lines =
-        members.keys().map(|node| format!("Node {node} has left the job and can be serviced."));
+    let batch_host = view.find_batch_host().unwrap_or_else(|error| {
+        crate::console::print_diagnostic(&format!(
+            "WARNING: cannot tell which host runs the job's batch script, and must stay up: {error:#}"
+        ));
+        None
+    });
+    let batch_node = batch_host.and_then(|name| Some(find_member(&view, &name).ok()?.node));
+    let lines = members.keys().map(|&node| match batch_node == Some(node) {
+        true => format!(
+            "Node {node} has left the job, but its host runs the batch script. Slurm ends the job if \
+             that host reboots or is set DOWN, so keep it up until a take-over or the job's end."
+        ),
+        false => format!("Node {node} has left the job and can be serviced."),
+    });
     crate::console::print_result(&Vec::from_iter(lines).join("\n"))
 }
 

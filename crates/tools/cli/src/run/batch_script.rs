@@ -38,6 +38,21 @@ fn open_lock(script_pid: i32) -> io::Result<File> {
     File::open(format!("/proc/{script_pid}"))
 }
 
+/// Shows that a `respare run` of the script has work left, which a cancellation of the Slurm job would end.
+pub struct LauncherLock(File);
+
+impl LauncherLock {
+    pub fn acquire(script_pid: i32) -> io::Result<Self> {
+        let file = File::open(format!("/proc/{script_pid}/task"))?;
+        file.lock_shared().map(|()| Self(file))
+    }
+
+    /// Releases this lock, and returns once no other command of the script holds one.
+    pub fn wait_for_other_launchers(&self) -> io::Result<()> {
+        self.0.unlock().and_then(|()| self.0.lock()).and_then(|()| self.0.unlock())
+    }
+}
+
 /// Keeps Slurm from ending the batch step while the returned file is open, for at most `KillWait`
 /// after the script's exit. Call it before this process becomes a subreaper.
 pub fn hold_batch_step(script_pid: i32) -> anyhow::Result<File> {

@@ -31,7 +31,7 @@ use crate::host::{HostLoad, divide_host};
 use crate::options::NodeSettings;
 use crate::program::Program;
 use crate::stdin::{Scope, Spool};
-use crate::take_over::write_launcher_address;
+use crate::take_over::{write_launcher_address, write_until_success};
 
 /// The first nodes, any of which can bootstrap the job.
 const SEED_COUNT: u32 = 3;
@@ -310,16 +310,18 @@ impl<'a> Launcher<'a> {
 
     /// Lets the job's owner run `respare status`, and add spares with `respare agent`.
     fn write_join_files(&self, job: JobId, launch_index: usize) -> anyhow::Result<()> {
-        write_launcher_address(
-            &self.arguments.job.output_directory,
-            job,
-            launch_index,
-            self.observer.links.address,
-        )?;
-        self.settings.stdin.save_for_joining_agents(&self.arguments.job.output_directory)?;
+        let (directory, stdin) =
+            (self.arguments.job.output_directory.clone(), self.settings.stdin.clone());
+        let address = self.observer.links.address;
+        let write_files = move || {
+            write_launcher_address(&directory, job, launch_index, address)?;
+            Ok(stdin.save_for_joining_agents(&directory)?)
+        };
         if launch_index > 0 {
+            write_until_success(write_files);
             return Ok(());
         }
+        write_files()?;
         let path = crate::secret::get_secret_path(&self.arguments.job.output_directory);
         crate::secret::write_private_file(&path, &self.settings.secret)
     }

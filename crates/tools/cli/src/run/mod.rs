@@ -8,6 +8,7 @@ mod launcher_step;
 mod local_agent;
 mod observer;
 mod pipeline;
+mod predecessor;
 mod printer;
 mod risk;
 mod signal_relay;
@@ -46,6 +47,7 @@ pub use local_agent::{LOCAL_AGENT_SUBCOMMAND, run_local_agent};
 use observer::{Ending, JobResult};
 pub use signal_step::{SIGNAL_TASK_SUBCOMMAND, run_signal_task};
 pub use spare_jobs::{REQUEST_SUBCOMMAND, RequestArguments, request_spare};
+pub use take_over::HANDED_OVER_STATUS;
 use take_over::TakeOver;
 
 pub fn run_job(
@@ -59,6 +61,7 @@ pub fn run_job(
         return slurm_launcher::run_spares(has_ranks_per_node);
     }
     let script = batch_script::find_batch_script();
+    let script_pid = script.as_ref().map(|script| script.pid);
     let _batch_step_lock = match (script, proxy_pid) {
         (script, Some(proxy_pid)) => {
             launcher_step::follow_proxy(proxy_pid, script.context("the batch script has ended")?)?;
@@ -82,6 +85,7 @@ pub fn run_job(
         }
         _ => None,
     };
+    let launcher_lock = script_pid.map(batch_script::LauncherLock::acquire).transpose()?;
     let mut take_over = None;
     if arguments.take_over {
         let Some(found) = TakeOver::find_job(&mut arguments.job)? else {
@@ -143,7 +147,7 @@ pub fn run_job(
     });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let JobResult { ending, job, final_outcome } = runtime.block_on(async {
-        let Some(allocation) = &allocation else {
+        let Some(allocation) = &mut allocation else {
             return Launcher::new(
                 &arguments,
                 program,
@@ -168,9 +172,14 @@ pub fn run_job(
 
     let (stdout_result, last_stdout) = printer.join().expect("the printer does not panic");
     let mut outcome = match &ending {
-        Ending::Superseded(files) => {
+        Ending::Superseded(job, files) => {
             stdout_result.err().inspect(|error| tracing::warn!("{error:#}"));
-            return Ok(take_over::end_superseded_launch(files));
+            return Ok(take_over::end_superseded_launch(
+                &options.output_directory,
+                *job,
+                files,
+                launcher_lock,
+            ));
         }
         // The job and its directory still belong to another launch.
         Ending::Finished(outcome) if is_take_over && job.is_none() => {
@@ -229,6 +238,9 @@ pub fn run_job(
         }
         // The launcher has already ended the commands that were still running.
         spare_commands.inspect(|commands| commands.withdraw_requests(job, Duration::ZERO));
+        if is_take_over {
+            predecessor::withdraw_spare_jobs(options, predecessor::Requester::OtherLaunch);
+        }
     }
     if let Err(error) = stdout_result
         && outcome == Outcome::Succeeded

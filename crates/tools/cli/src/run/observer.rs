@@ -16,6 +16,7 @@ use respare_types::{JobId, LaunchId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
+use super::predecessor;
 use super::printer::PrinterInput;
 use super::signal_relay::{JobContact, SignalRelay, WaitingLaunch};
 use super::stdout_journal::JournalFiles;
@@ -34,7 +35,7 @@ pub enum Ending {
     Finished(Outcome),
     Interrupted(i32),
     /// A later launch has the job. The files are those of this one.
-    Superseded(JournalFiles),
+    Superseded(JobId, JournalFiles),
     /// The job has ended before this launch could take it over.
     MissedJob,
     /// The job continues on the nodes of other Slurm jobs, although this one has got the signal.
@@ -218,7 +219,15 @@ impl<'a> JobObserver<'a> {
             AgentMessage::Exit(AgentExit::Superseded(index))
                 if Some(index) != self.launch_index => {}
             AgentMessage::Superseded | AgentMessage::Exit(AgentExit::Superseded(_)) => {
-                self.is_superseded = true;
+                if !std::mem::replace(&mut self.is_superseded, true)
+                    && let Some((job, launch_index)) = self.job.zip(self.launch_index)
+                {
+                    predecessor::confirm_hand_over(
+                        &self.options.output_directory,
+                        job,
+                        launch_index,
+                    );
+                }
                 self.exit_deadline.get_or_insert(Instant::now() + self.options.failure_timeout);
             }
             AgentMessage::FinalOutcome(outcome) => self.final_outcome = Some(outcome),
@@ -250,6 +259,12 @@ impl<'a> JobObserver<'a> {
         let timeout = STDOUT_STATE_TIMEOUT + self.get_exit_timeout();
         let _ = self.stdout.send(PrinterInput::Resume { files, timeout });
         self.update_contact();
+        if let Some(previous_index) = launch_index.checked_sub(1) {
+            let (options, timeout) = (self.options.clone(), self.get_exit_timeout());
+            std::thread::spawn(move || {
+                predecessor::end_lost_launch(&options, job, previous_index, timeout)
+            });
+        }
         let sender = self.message_sender.as_ref().map(mpsc::UnboundedSender::downgrade);
         // The exit of the agents is no substitute, since one can be paused. The file system can block.
         std::thread::spawn(move || {
@@ -358,11 +373,10 @@ impl<'a> JobObserver<'a> {
         {
             let files = JournalFiles::new(directory, job, launch_index);
             let _ = self.stdout.send(PrinterInput::Suspend);
-            if let Ok(Some(commands)) = self.options.create_spare_commands() {
-                commands.withdraw_requests(job, Duration::ZERO);
-            }
+            predecessor::confirm_hand_over(directory, job, launch_index);
+            predecessor::withdraw_spare_jobs(self.options, predecessor::Requester::ThisLaunch);
             self.write_event(Event::JobHandedOver);
-            return Some(Ending::Superseded(files));
+            return Some(Ending::Superseded(job, files));
         }
         signal
             .filter(|_| self.signal_relay.is_detached && !self.has_outcome())

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use super::stdout_journal::{JournalFiles, JournalWriter, Recovery};
 use super::take_over::RECORD_POLL_INTERVAL;
 use crate::console::print_diagnostic;
-use crate::stdout_writer::{StdoutWriter, is_temporary_error, retry_during_outage};
+use crate::stdout_writer::{RETRY_DELAY, StdoutWriter, is_temporary_error, retry_during_outage};
 
 const STDOUT_BUFFER_BYTES: usize = 256 << 10;
 /// How often failed operations on the journal and the spool are repeated.
@@ -156,13 +156,15 @@ impl InputQueue<'_> {
         predecessor: &JournalFiles,
         timeout: Duration,
     ) -> anyhow::Result<()> {
-        let deadline = Instant::now() + timeout;
+        let mut deadline = Instant::now() + timeout;
         loop {
             match predecessor.find_end(Instant::now() >= deadline) {
                 Ok(Some(false)) => return Ok(()),
                 Ok(Some(true)) => break,
                 Err(error) if self.has_ended => return Err(error),
-                Err(_) | Ok(None) => std::thread::sleep(RECORD_POLL_INTERVAL),
+                // The predecessor repeats its write more often, so it comes first after an outage.
+                Err(_) => deadline = Instant::now() + DELIVERY_TIMEOUT,
+                Ok(None) => std::thread::sleep(RECORD_POLL_INTERVAL),
             }
             self.receive_inputs(Duration::ZERO);
         }
@@ -255,18 +257,22 @@ impl Printer {
             std::thread::sleep(RECORD_POLL_INTERVAL);
         }
         let files = queue.get_journal().files.clone();
-        let wait_for_delivery = |thread| {
-            join_thread(thread)?;
-            Ok(files.record_delivery(true)?)
-        };
+        let timeout = queue.journal.as_ref().map_or(Duration::ZERO, |(_, timeout)| *timeout);
         // Without `end-L`, the next launch takes this one for lost, and keeps the ranks' logs.
-        let result = files.record_delivery(false).map_err(Into::into);
-        let result = match thread.is_finished() {
-            true => {
-                let delivery = wait_for_delivery(thread);
-                result.and_then(|()| queue.record_end(&merger)).and(delivery)
+        let mut record_end = |is_delivered| loop {
+            let result = files.record_delivery(is_delivered).map_err(Into::into);
+            match result.and_then(|()| queue.record_end(&merger)) {
+                Err(_) if Instant::now() < deadline + timeout => std::thread::sleep(RETRY_DELAY),
+                result => return result,
             }
-            false => result.and_then(|()| queue.record_end(&merger)).and(wait_for_delivery(thread)),
+        };
+        let result = if thread.is_finished() {
+            let delivery = join_thread(thread);
+            record_end(delivery.is_ok()).and(delivery.map_err(Into::into))
+        } else {
+            let result = record_end(false);
+            let delivery = join_thread(thread).and_then(|()| files.record_delivery(true));
+            result.and(delivery.map_err(Into::into))
         };
         (merger, result)
     }

@@ -10,6 +10,7 @@ use respare_agent::signals::{
     USER_SIGNALS, create_job_signal, list_termination_signals, watch_signals,
 };
 use respare_net::{Dialer, Secret};
+use respare_protocol::JobConfig;
 use respare_slurm::lifetime;
 use respare_types::LaunchId;
 use respare_types::signal::{BROADCAST_WINDOW, JobSignal, SIGTERM};
@@ -19,9 +20,6 @@ use tokio::task::JoinSet;
 use super::batch_script::{find_batch_script, wait_for_exit};
 use super::signal_step::{SignalStep, Variables};
 use crate::signals::relay_request;
-
-/// In failure timeouts: the time in which the log must accept SIGTERM.
-const TERMINATION_TIMEOUT_FACTOR: u32 = 3;
 
 /// How to reach a job that has started.
 #[derive(Clone)]
@@ -56,6 +54,7 @@ pub struct SignalRelay {
     termination: JoinSet<Option<i32>>,
     contact: watch::Sender<Option<JobContact>>,
     clock_reference: watch::Sender<Option<SocketAddr>>,
+    /// The time in which the log must accept SIGTERM.
     termination_timeout: Duration,
     terminated_at: Option<Instant>,
 }
@@ -85,7 +84,7 @@ impl SignalRelay {
             termination: JoinSet::new(),
             contact: watch::Sender::new(None),
             clock_reference: watch::Sender::new(None),
-            termination_timeout: TERMINATION_TIMEOUT_FACTOR * failure_timeout,
+            termination_timeout: JobConfig::TERMINATION_FACTOR * failure_timeout,
             terminated_at: None,
         })
     }

@@ -194,7 +194,7 @@ fn share_stdin(options: &JobOptions, path: &Path) -> anyhow::Result<bool> {
 /// Runs the job. Returns when its steps have ended.
 pub async fn run_in_allocation(
     arguments: &RunArguments,
-    allocation: &Allocation,
+    allocation: &mut Allocation,
     has_ranks_per_node: bool,
     events: &mut EventWriter,
     stdout: std::sync::mpsc::Sender<PrinterInput>,
@@ -249,18 +249,44 @@ pub async fn run_in_allocation(
     // Any other stdin is a pipe that stays open, so the job ends if rank 0 reads it.
     let (stdin_reader, _stdin_writer) = std::io::pipe()?;
     let stdin_file = has_stdin_file.then_some(&*stdin_path);
-    let mut steps = Vec::new();
+    let (requests_spares, stop_margin) =
+        (options.spare_requests.spare_command.is_some(), arguments.node.stop_margin);
+    // Spares can replace all agents of this Slurm job, whose time limit still ends the program.
+    if let Some(slurm_job_id) = respare_slurm::read_job_id()
+        && requests_spares
+        && stop_margin != Some(Duration::ZERO)
+    {
+        observer.signal_relay.watch_time_limit(slurm_job_id, stop_margin, options.stop_signal);
+    }
     let reservation =
         if arguments.node.step_per_node { Some(Vec::new()) } else { reserve_steps(allocation) };
-    for mut command in allocation.create_agent_steps(&agent, stdin_file, reservation.is_some())? {
-        command.stdin(stdin_reader.try_clone()?);
-        restore_limit(&mut command);
-        steps.push(Command::from(command).spawn().context(SRUN_ERROR)?);
-    }
-
-    let interruption =
-        follow_steps(&mut observer, &mut steps, options.spare_requests.spare_command.is_some())
-            .await;
+    let (mut steps, interruption) = loop {
+        let mut steps = Vec::new();
+        for mut command in
+            allocation.create_agent_steps(&agent, stdin_file, reservation.is_some())?
+        {
+            command.stdin(stdin_reader.try_clone()?);
+            restore_limit(&mut command);
+            steps.push(Command::from(command).spawn().context(SRUN_ERROR)?);
+        }
+        let interruption = follow_steps(&mut observer, &mut steps, requests_spares).await;
+        // `srun` kills a step that it cannot launch on a node which has crashed since the probe.
+        let has_launch_failed = matches!(interruption, Ok(None))
+            && reservation.is_none()
+            && observer.has_agent_failed
+            && observer.job.is_none()
+            && !observer.has_outcome();
+        let node_count = allocation.get_node_count();
+        if has_launch_failed {
+            allocation.warnings.clear();
+            exclude_failed_nodes(allocation)?;
+        }
+        if allocation.get_node_count() == node_count {
+            break (steps, interruption);
+        }
+        allocation.check_layout(&layout)?;
+        observer.has_agent_failed = false;
+    };
     if let Some(job) = observer.job.filter(|_| observer.launch_index.is_some())
         && arguments.node.on_finish.is_some()
         && observer.outcome.is_some()

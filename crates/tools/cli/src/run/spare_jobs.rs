@@ -6,7 +6,6 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use respare_publisher::directory::generate_unique_name;
 use respare_slurm::launcher::strip_srun;
 use respare_slurm::spare_jobs::{SpareJobs, format_shell_command, list_node_options};
 
@@ -50,8 +49,7 @@ pub(super) fn set_spare_commands(
 ) -> anyhow::Result<()> {
     let options = &mut arguments.job;
     let main_job_id = respare_slurm::read_job_id().context("SLURM_JOB_ID is not set")?;
-    let parent = std::path::absolute(options.output_directory.join(".respare/slurm"))?;
-    let jobs = SpareJobs { directory: parent.join(generate_unique_name("respare-spare")) };
+    let jobs = SpareJobs::new(&options.output_directory)?;
     let executable = std::env::current_exe()?.into_os_string();
     let spares = &mut options.spare_requests;
 

@@ -11,10 +11,12 @@ use respare_agent::admin::AdminRequest;
 use respare_protocol::JobState;
 use respare_protocol::state::Phase;
 use respare_publisher::liveness::has_live_agents;
+use respare_slurm::orphans::cancel_own_job;
 use respare_slurm::shared_file::read_value;
 use respare_types::signal::SIGTERM;
 use respare_types::{JobId, LaunchId};
 
+use super::batch_script::LauncherLock;
 use super::stdout_journal::JournalFiles;
 use crate::console::print_diagnostic;
 use crate::job_directory::{list_unfinished_jobs, select_only_job};
@@ -24,7 +26,7 @@ use crate::secret::{get_secret_path, read_secret, write_private_file};
 use crate::take_over::read_launch_index;
 
 /// `EX_TEMPFAIL` of sysexits.h.
-const HANDED_OVER_STATUS: u8 = 75;
+pub const HANDED_OVER_STATUS: u8 = 75;
 /// `EX_UNAVAILABLE`.
 const NO_JOB_STATUS: u8 = 69;
 const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -137,9 +139,14 @@ pub fn wait_until_superseded(
 
 /// Ends the command whose job another launch has taken over. In a batch script it cancels the Slurm job and
 /// waits for the end of the script, whose later lines must not run.
-pub fn end_superseded_launch(files: &JournalFiles) -> ExitCode {
+pub fn end_superseded_launch(
+    output_directory: &Path,
+    job: JobId,
+    files: &JournalFiles,
+    lock: Option<LauncherLock>,
+) -> ExitCode {
     print_diagnostic("`respare run --take-over` has taken the job over");
-    let Some(script) = super::batch_script::find_batch_script() else {
+    let Some((script, lock)) = super::batch_script::find_batch_script().zip(lock) else {
         return HANDED_OVER_STATUS.into();
     };
     // Slurm would kill a filter with the text that it has yet to write.
@@ -147,7 +154,8 @@ pub fn end_superseded_launch(files: &JournalFiles) -> ExitCode {
         files.record_delivery(false).unwrap_or_else(|error| tracing::warn!("stdout: {error}"));
     }
     // The exit status would let a script without `set -e` continue.
-    while let Err(error) = respare_slurm::orphans::cancel_own_job() {
+    while let Err(error) = cancel_own_job(output_directory, job, || lock.wait_for_other_launchers())
+    {
         tracing::warn!("cannot cancel this Slurm job: {error:#}");
         std::thread::sleep(respare_slurm::lifetime::QUERY_RETRY_DELAY);
     }
