@@ -20,8 +20,13 @@ use `open_shared`. Both commands write while they overlap.
 
 ## Fix
 
-Open. The finder proposes: Use `open_shared` in `run_job`, also for the first command.
+`respare run` appends under the agents' lock. It collects the events that are already in its queue for one append, since
+a start has one event per rank.
+
+## Cost
+
+About five NFS calls per batch of events; not measured.
 
 ## Test
 
-Case `nfs-take-over-overwrites-event-log`, which is expected to fail.
+Case `nfs-take-over-overwrites-event-log`.

@@ -20,9 +20,13 @@ only to choose the ranks' variables.
 
 ## Fix
 
-Open. The finder proposes: Without `--local`, continue in a step on the allocated node, as `launcher_step` does, or
-refuse with that advice.
+Without `--local`, the command compares its host name with the node's `NodeHostName`. If they differ, it executes an
+`srun` that runs it there as the only task. Signals to the command then act as they do on `srun`.
+
+## Cost
+
+One `scontrol` call in a one-node job outside a batch script.
 
 ## Test
 
-Case `slurm-one-node-salloc-runs-on-login-node`, which is expected to fail.
+Case `slurm-one-node-salloc-runs-on-login-node`.

@@ -14,6 +14,7 @@ use procfs::process::{LimitValue, Process};
 use respare_types::Layout;
 
 use crate::SiteConfig;
+use crate::command::{find_field, run_slurm_command};
 use crate::components::{AllocatedNode, list_further_components, query_nodes};
 use crate::gpus::{format_gpu_option, is_gpu_variable};
 use crate::step::{AGENT_COUNT_VARIABLE, AGENT_INDEX_VARIABLE};
@@ -282,7 +283,18 @@ fn add_task(
     arguments: &[OsString],
 ) -> io::Result<Command> {
     // `srun` would repeat a signal for the caller's process group, and kill its step at SIGTERM.
-    srun.process_group(0).arg(std::env::current_exe()?).arg(TASK_SUBCOMMAND);
+    srun.process_group(0);
+    add_foreground_task(srun, variables, stdin_file, arguments)
+}
+
+/// Like [`add_task`], for an `srun` that stays in the caller's process group.
+fn add_foreground_task(
+    mut srun: Command,
+    variables: &[(&str, u64)],
+    stdin_file: Option<&Path>,
+    arguments: &[OsString],
+) -> io::Result<Command> {
+    srun.arg(std::env::current_exe()?).arg(TASK_SUBCOMMAND);
     save_script_variables(&mut srun);
     for (name, value) in variables {
         srun.args(["--set-variable", name, &value.to_string()]);
@@ -320,6 +332,31 @@ fn run_probe(mut command: Command) -> io::Result<Child> {
 pub fn create_single_node_step(step_name: &str, arguments: &[OsString]) -> io::Result<Command> {
     let node_name = std::env::var("SLURM_JOB_NODELIST").map_err(io::Error::other)?;
     create_task_step(node_name, step_name, arguments)
+}
+
+/// Returns the `srun` that runs this executable with `arguments` on the only node of the job, if this is
+/// another host, such as the login node of `salloc`.
+pub fn create_remote_run(
+    arguments: impl Iterator<Item = OsString>,
+) -> anyhow::Result<Option<Command>> {
+    let is_elsewhere = is_single_node_script()
+        && !crate::is_on_allocated_node()
+        && read_number("SLURM_HET_SIZE").is_none();
+    let node_name = std::env::var("SLURM_JOB_NODELIST").ok().filter(|_| is_elsewhere);
+    // A container can have the variables of a Slurm job without its commands.
+    let Some((description, node_name)) = node_name.and_then(|name| {
+        Some((run_slurm_command("scontrol", &["show", "node", &name]).ok()?, name))
+    }) else {
+        return Ok(None);
+    };
+    let remove_domain = |name: &str| name.trim().split('.').next().map(str::to_lowercase);
+    let own_name = remove_domain(&std::fs::read_to_string("/proc/sys/kernel/hostname")?);
+    let host_name = find_field(&description, "NodeHostName").unwrap_or(&node_name);
+    if host_name == "localhost" || remove_domain(host_name) == own_name {
+        return Ok(None);
+    }
+    let srun = create_step(&[node_name], "respare-run");
+    Ok(Some(add_foreground_task(srun, &[], None, &Vec::from_iter(arguments))?))
 }
 
 /// Like [`create_single_node_step`], on the node of this process.

@@ -22,8 +22,8 @@ mod task_variables;
 pub mod variables;
 
 pub use allocation::{
-    Allocation, TASK_SUBCOMMAND, create_local_step, create_single_node_step, is_single_node_script,
-    read_batch_script_pid, read_job_id, unescape_argument,
+    Allocation, TASK_SUBCOMMAND, create_local_step, create_remote_run, create_single_node_step,
+    is_single_node_script, read_batch_script_pid, read_job_id, unescape_argument,
 };
 pub use site_config::SiteConfig;
 pub use step::{SlurmStep, find_leaf_switch, is_on_allocated_node, read_srun_ip};

@@ -19,6 +19,7 @@ mod stderr_writers;
 mod stdout_journal;
 mod take_over;
 
+use std::os::unix::process::CommandExt;
 use std::process::ExitCode;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -59,6 +60,11 @@ pub fn run_job(
     let has_ranks_per_node = arguments::is_option_given(matches, "ranks_per_node");
     if arguments.join {
         return slurm_launcher::run_spares(has_ranks_per_node);
+    }
+    if !arguments.local
+        && let Some(mut srun) = respare_slurm::create_remote_run(std::env::args_os().skip(1))?
+    {
+        return Err(srun.exec()).context(slurm_launcher::SRUN_ERROR);
     }
     let script = batch_script::find_batch_script();
     let script_pid = script.as_ref().map(|script| script.pid);
@@ -128,7 +134,7 @@ pub fn run_job(
     }
     let options = &arguments.job;
     let spare_commands = options.create_spare_commands()?;
-    let mut events = EventWriter::open(options.events.as_deref())?;
+    let mut events = EventWriter::open_shared(options.events.as_deref())?;
     if take_over.is_none() {
         events.truncate_log()?;
     }

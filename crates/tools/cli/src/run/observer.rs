@@ -182,7 +182,10 @@ impl<'a> JobObserver<'a> {
     pub async fn observe_job(&mut self) -> anyhow::Result<Observation> {
         let deadline = self.exit_deadline;
         Ok(tokio::select! {
-            Some(message) = self.messages.recv() => self.handle_message(message)?,
+            Some(message) = self.messages.recv() => {
+                self.events.set_deferring(!self.messages.is_empty());
+                self.handle_message(message)?
+            }
             number = self.signal_relay.wait_for_interruption() => Observation::Interrupted(number),
             () = self.links.wait_until_unlinked(), if self.links.has_links() => Observation::Progress,
             () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
@@ -320,6 +323,7 @@ impl<'a> JobObserver<'a> {
         interruption: anyhow::Result<Option<i32>>,
     ) -> anyhow::Result<JobResult> {
         let had_outcome = self.outcome.is_some();
+        self.events.set_deferring(false);
         if let Some(spool) = self.spool.take() {
             spool.read_messages().await;
         }

@@ -37,7 +37,7 @@ use crate::message_spool::SpoolReader;
 use crate::options::JobOptions;
 use crate::stdin::Spool;
 
-const SRUN_ERROR: &str = "cannot run srun; add Slurm's commands to PATH";
+pub const SRUN_ERROR: &str = "cannot run srun; add Slurm's commands to PATH";
 /// The time in which `srun` ends by itself after its last task.
 const SRUN_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// `srun` would wait for a dead node until Slurm sets it DOWN.
