@@ -125,6 +125,10 @@ struct EventLoop<'a> {
     inbox: Inbox,
     node: Node<Arc<Shard>>,
     started_at: Instant,
+    /// When the last terminating signal has arrived.
+    signal_time: Instant,
+    /// When `observe_signal_obstacles` last found one.
+    obstacle_time: Option<Instant>,
     control: ControlNetwork,
     components: Components<'a>,
     events: EventQueue,
@@ -204,6 +208,8 @@ pub(crate) async fn run_incarnation(
         history,
         node,
         started_at: Instant::now(),
+        signal_time: Instant::now(),
+        obstacle_time: None,
         control: ControlNetwork::new(dialer.clone(), inbox.clone(), config.job.failure_timeout),
         components: Components::spawn(config, dialer.clone(), inbox.clone())?,
         events: EventQueue::spawn(Arc::clone(&config.reporter), config.job.failure_timeout)?,
@@ -387,11 +393,17 @@ impl EventLoop<'_> {
                     JobSignal { needs_quorum, ..create_job_signal(number, true, max_delay) };
                 self.history.signals.push(signal);
                 if needs_quorum {
+                    self.signal_time = Instant::now();
                     self.schedule_input(
                         SIGNAL_QUORUM_FACTOR,
                         Received::SignalQuorumTimeout(signal),
                     );
                 }
+            }
+            Received::SignalQuorumTimeout(signal)
+                if self.history.signals.contains(&signal) && self.is_signal_undecided() =>
+            {
+                self.schedule_input(1, received)
             }
             Received::SignalQuorumTimeout(signal) => {
                 return Ok(self
@@ -416,6 +428,9 @@ impl EventLoop<'_> {
             // Unless the whole job has got the signal, it is this node that shuts down.
             Received::TerminationTimeout { .. }
                 if self.node.get_state().is_some_and(|state| state.has_signal_number(SIGTERM)) => {}
+            Received::TerminationTimeout { may_drain: true } if self.is_signal_undecided() => {
+                self.schedule_input(1, received)
+            }
             Received::TerminationTimeout { may_drain: true } if self.can_hand_over_ranks() => {
                 let own = self.dialer.get_local_peer().incarnation;
                 input = Some(Input::Request(Request::Drain(own)));
@@ -453,8 +468,34 @@ impl EventLoop<'_> {
     fn begin_termination(&mut self) {
         if !std::mem::replace(&mut self.history.is_terminating, true) {
             self.node.handle_input(self.started_at.elapsed(), Input::Request(Request::Terminate));
+            self.signal_time = Instant::now();
             self.schedule_input(1, Received::TerminationTimeout { may_drain: true });
         }
+    }
+
+    /// Notes whether the coordinator could not log a signal now, or this node's exit could lose a stripe.
+    fn observe_signal_obstacles(&mut self) {
+        let own = self.dialer.get_local_peer().incarnation;
+        let is_blocked = |state: &JobState| {
+            let stripe =
+                state.members.get(&own).and_then(|it| state.stripes.get(it.stripe? as usize));
+            state.get_outage_cause() == Some(OutageCause::UnreachableNodes)
+                || stripe.is_some_and(|stripe| stripe.repair.is_some())
+        };
+        if !self.node.has_live_leader()
+            || self.node.list_suspects().next().is_some()
+            || self.node.get_state().is_some_and(is_blocked)
+        {
+            self.obstacle_time = Some(Instant::now());
+        }
+    }
+
+    /// Returns whether a terminating signal that the log lacks can still turn out to be the whole job's.
+    fn is_signal_undecided(&self) -> bool {
+        let job = &self.config.job;
+        self.is_running()
+            && self.obstacle_time.is_some_and(|time| time.elapsed() < job.failure_timeout)
+            && self.signal_time.elapsed() < job.get_termination_timeout()
     }
 
     /// Call it before each poll, so that no report shows the ranks' exit without its cause.
@@ -514,6 +555,7 @@ impl EventLoop<'_> {
         self.report_running_suspects();
         let actions = self.node.poll_actions(self.started_at.elapsed());
         self.observe_state();
+        self.observe_signal_obstacles();
         self.components.set_cut_off(self.node.is_cut_off());
         for action in actions {
             match action {

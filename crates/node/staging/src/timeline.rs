@@ -399,7 +399,10 @@ impl Timeline {
     fn create_first_record(&self) -> Result<OutputRecord> {
         let ranks = self.ranks.clone().map(Rank).map(|rank| {
             let log = find_metadata(&get_log_path(&self.workspace.directory, rank))?;
-            let log_start = log.map_or(0, |metadata| metadata.len());
+            let log_start = match self.workspace.is_shared_file_system {
+                true => log.map_or(0, |metadata| metadata.len()),
+                false => respare_publisher::stdout_publisher::HOST_LOG_START,
+            };
             Ok(RankState { rank, log_start, ..RankState::default() })
         });
         Ok(OutputRecord { ranks: ranks.collect::<Result<_>>()?, ..OutputRecord::default() })

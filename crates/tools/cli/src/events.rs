@@ -30,6 +30,8 @@ pub struct EventWriter {
     has_started: bool,
     /// The last epoch whose `epoch_saved` event was written.
     pub saved_epoch: Option<Epoch>,
+    /// Present while more events are about to follow.
+    deferred_lines: Option<String>,
 }
 
 impl EventWriter {
@@ -60,6 +62,7 @@ impl EventWriter {
             epoch_shown_at: None,
             has_started: false,
             saved_epoch: None,
+            deferred_lines: None,
         })
     }
 
@@ -71,12 +74,24 @@ impl EventWriter {
         }
     }
 
+    /// While `has_more_events`, the lines of a log on NFS are collected, since each append takes a lock.
+    pub fn set_deferring(&mut self, has_more_events: bool) {
+        if has_more_events && self.shared_path.is_some() {
+            self.deferred_lines.get_or_insert_default();
+        } else if let Some(lines) = self.deferred_lines.take().filter(|lines| !lines.is_empty()) {
+            self.append_line(&lines);
+        }
+    }
+
     pub fn write_event(&mut self, record: &EventRecord) {
         if let Event::EpochSaved { epoch, .. } = record.event {
             self.saved_epoch = self.saved_epoch.max(Some(epoch));
         }
         let line = serde_json::to_string(record).expect("an event is serializable") + "\n";
-        self.append_line(&line);
+        match &mut self.deferred_lines {
+            Some(lines) => *lines += &line,
+            None => self.append_line(&line),
+        }
         if self.update_visibility(&record.event)
             && let Some(progress) = describe_event(&record.event)
         {
