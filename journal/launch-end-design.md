@@ -36,7 +36,7 @@ In all of these cases the job directory with the ranks' logs is kept, and the la
 ## Errors of stdout
 
 A regular file is written again after a full disk or an outage, for as long as the job runs. NFS accepts a write and reports its failure
-later, after dropping the data, so a plain retry would leave zeros with status 0. Each batch is therefore synchronized, and after any error
+later, after dropping the data, so a plain retry would leave zeros with status 0. Each batch is therefore synchronized, and after an error of that call, or any error on NFS,
 its parts are written again at their offsets. That uses a second open file description, whose error state a shared stderr cannot consume.
 
 Held text beyond 64 MiB goes to an unlinked file in the job directory, in synchronized blocks of 4 MiB. A block that cannot be written stays in memory.

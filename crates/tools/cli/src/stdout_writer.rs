@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use respare_publisher::BlockingWriter;
 use respare_publisher::error::{IoTolerance, is_disk_full, is_outage_error};
+use respare_publisher::nfs::is_on_nfs;
 use rustix::fs::{OFlags, fcntl_getfl};
 
 use crate::console::print_diagnostic;
 
+const STDOUT_PATH: &str = "/proc/self/fd/1";
 pub const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub fn is_temporary_error(error: &io::Error) -> bool {
@@ -43,6 +45,7 @@ pub fn retry_during_outage<T>(
 pub struct StdoutWriter {
     stream: File,
     is_regular_file: bool,
+    is_on_nfs: bool,
     /// Another open file description of a regular file. It does not append, and a writer that shares
     /// `stream`, such as stderr, cannot consume its deferred errors.
     private_file: Option<File>,
@@ -52,9 +55,10 @@ impl StdoutWriter {
     pub fn open() -> io::Result<Self> {
         let stream = File::from(io::stdout().as_fd().try_clone_to_owned()?);
         let is_regular_file = stream.metadata()?.is_file();
-        let reopen_file = || File::options().write(true).open("/proc/self/fd/1").ok();
+        let reopen_file = || File::options().write(true).open(STDOUT_PATH).ok();
         let private_file = is_regular_file.then(reopen_file).flatten();
-        Ok(Self { stream, is_regular_file, private_file })
+        let is_on_nfs = is_regular_file && is_on_nfs(STDOUT_PATH.as_ref());
+        Ok(Self { stream, is_regular_file, is_on_nfs, private_file })
     }
 
     /// Returns once `bytes` are in the pipe or on the disk.
@@ -62,24 +66,37 @@ impl StdoutWriter {
         if !self.is_regular_file {
             return BlockingWriter(&self.stream).write_all(bytes);
         }
-        let (mut remaining_bytes, mut parts) = (bytes, Vec::new());
+        let (mut remaining_bytes, mut parts, mut has_sync_failed) = (bytes, Vec::new(), false);
         retry_during_outage(may_retry, |has_failed| {
+            // NFS accepts a write, reports its failure at any later call, and then drops its data.
+            let may_lack_parts = has_sync_failed || has_failed && self.is_on_nfs;
+            if may_lack_parts && !self.rewrite_parts(&parts)? {
+                (remaining_bytes, parts) = (bytes, Vec::new());
+            }
             while !remaining_bytes.is_empty() {
                 let (offset, length) = self.write_part(remaining_bytes)?;
                 parts.push((offset, &remaining_bytes[..length]));
                 remaining_bytes = &remaining_bytes[length..];
             }
-            // NFS accepts a write, reports its failure at a later call, and then drops its data.
-            for &(offset, part) in parts.iter().filter(|_| has_failed) {
-                let target = self.private_file.as_ref().zip(offset);
-                let (file, offset) = target.ok_or_else(|| {
-                    io::Error::other("a write has failed, and its offset is unknown")
-                })?;
-                file.write_all_at(part, offset)?;
-            }
             let file = self.private_file.as_ref().unwrap_or(&self.stream);
-            file.sync_data().tolerate(ErrorKind::InvalidInput).map(drop)
+            let result = file.sync_data().tolerate(ErrorKind::InvalidInput).map(drop);
+            has_sync_failed |= result.is_err();
+            result
         })
+    }
+
+    /// Writes `parts` again at their offsets. Returns false if the file ends before one of them, since
+    /// the user has emptied it.
+    fn rewrite_parts(&self, parts: &[(Option<u64>, &[u8])]) -> io::Result<bool> {
+        for &(offset, part) in parts {
+            let (file, offset) = (self.private_file.as_ref().zip(offset))
+                .ok_or_else(|| io::Error::other("a write has failed, and its offset is unknown"))?;
+            if file.metadata()?.len() < offset {
+                return Ok(false);
+            }
+            file.write_all_at(part, offset)?;
+        }
+        Ok(true)
     }
 
     /// Writes a prefix of `bytes`. Returns its offset unless another process has written meanwhile, and
@@ -91,5 +108,30 @@ impl StdoutWriter {
         let length = rustix::io::retry_on_intr(|| rustix::io::write(stream, bytes))?;
         let end = stream.stream_position().ok();
         Ok((start.ok().filter(|start| Some(start + length as u64) == end), length))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dropped_parts_are_written_again_unless_the_file_was_emptied() -> io::Result<()> {
+        let file = tempfile::NamedTempFile::new()?;
+        let writer = StdoutWriter {
+            stream: File::options().append(true).open(&file)?,
+            is_regular_file: true,
+            is_on_nfs: true,
+            private_file: Some(file.reopen()?),
+        };
+        let write_part =
+            |bytes: &'static [u8]| Ok::<_, io::Error>((writer.write_part(bytes)?.0, bytes));
+        let parts = [write_part(b"synced ")?, write_part(b"first ")?, write_part(b"second")?];
+        for (length, is_rewritten, expected) in [(7, true, "synced first second"), (0, false, "")] {
+            file.as_file().set_len(length)?;
+            assert_eq!(writer.rewrite_parts(&parts[1..])?, is_rewritten);
+            assert_eq!(std::fs::read_to_string(&file)?, expected);
+        }
+        Ok(())
     }
 }
