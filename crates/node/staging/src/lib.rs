@@ -39,6 +39,7 @@ mod listener;
 mod listings;
 mod location;
 mod lost_mount;
+mod moved_files;
 mod mpi_scratch_files;
 mod name_locks;
 mod new_names;
@@ -66,6 +67,7 @@ mod spool_directory;
 mod static_tools;
 mod step_files;
 mod temporary;
+mod temporary_use;
 #[cfg(test)]
 mod tests;
 mod ticket_delay;

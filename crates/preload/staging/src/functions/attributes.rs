@@ -4,12 +4,13 @@
 use core::ffi::c_int;
 
 use libc::{AT_FDCWD, gid_t, mode_t, uid_t};
-use respare_interpose::{ReturnValue, declare_next, interpose_lazily};
+use respare_interpose::{ReturnValue, declare_next, interpose};
 
 use super::stage_call;
 use crate::agent::CallKind::{self, ChangeAttributes, ChangeExtendedAttribute};
 use crate::agent::{Message, PathCall, forward_descriptor};
 use crate::call_state::ForwardedCall;
+use crate::failures::check_path_call;
 use crate::{Opaque, Text};
 
 const CHANGE_LINK: PathCall = ChangeAttributes.with_flags(libc::AT_SYMLINK_NOFOLLOW);
@@ -32,12 +33,12 @@ pub(crate) fn stage_descriptor<T: ReturnValue>(
 ) -> T {
     let _call = ForwardedCall::begin();
     match forward_descriptor(&mut Message::new(), kind, descriptor) {
-        Ok(path) => change(path.map(|path| path.as_ptr())),
+        Ok(path) => check_path_call(kind.into(), path, || change(path.map(|path| path.as_ptr()))),
         Err(error) => error.report_failure(),
     }
 }
 
-interpose_lazily! {
+interpose! {
     fn chmod(path: Text, mode: mode_t) -> c_int =
         |next| stage_call(ChangeAttributes, path, |path| next(path, mode));
     fn lchmod(path: Text, mode: mode_t) -> c_int =
