@@ -83,6 +83,7 @@ pub struct MergerState {
     /// Updates that overtook bytes which precede them, by worker index.
     early_updates: HashMap<u32, Vec<StdoutUpdate>>,
     streams: BTreeMap<Rank, RankStream>,
+    has_closed_gap: bool,
     /// The length of the merged text so far.
     pub merged_bytes: u64,
     /// The merged text before this offset is not written, since another process has printed it.
@@ -99,6 +100,7 @@ impl MergerState {
             applied_bytes: vec![0; worker_count as usize],
             early_updates: HashMap::new(),
             streams: BTreeMap::new(),
+            has_closed_gap: false,
             merged_bytes: 0,
             skipped_bytes: 0,
             held_bytes: 0,
@@ -116,9 +118,26 @@ impl MergerState {
 struct RankStream {
     next_offset: u64,
     partial_line: Vec<u8>,
+    /// Whether updates have been lost since the last chunk, which may have continued `partial_line`.
+    may_lack_text: bool,
+    /// Whether the start of the current line is lost.
+    is_line_damaged: bool,
 }
 
 impl RankStream {
+    /// Returns `bytes`, which start at `offset`, without the lines of which a part is lost.
+    fn remove_damaged_line(&mut self, offset: u64, mut bytes: Vec<u8>) -> Vec<u8> {
+        if std::mem::take(&mut self.may_lack_text) && offset > self.next_offset {
+            (self.partial_line, self.is_line_damaged) = (Vec::new(), true);
+        }
+        if self.is_line_damaged {
+            let newline = bytes.iter().take(MAX_LINE_BYTES).position(|&byte| byte == b'\n');
+            self.is_line_damaged = newline.is_none() && bytes.len() < MAX_LINE_BYTES;
+            bytes.drain(..newline.map_or(bytes.len().min(MAX_LINE_BYTES), |index| index + 1));
+        }
+        bytes
+    }
+
     /// Adds `bytes`, and returns the lines that they complete.
     fn complete_lines(&mut self, bytes: &[u8]) -> Vec<u8> {
         let last_newline = bytes.iter().rposition(|&byte| byte == b'\n');
@@ -183,7 +202,7 @@ impl StdoutMerger {
             self.state.write_text(&text, writer)?;
         }
         if self.is_complete() {
-            let streams = self.state.streams.values_mut();
+            let streams = self.state.streams.values_mut().filter(|stream| !stream.may_lack_text);
             for line in Vec::from_iter(streams.map(|it| std::mem::take(&mut it.partial_line))) {
                 self.state.write_text(&line, writer)?;
             }
@@ -196,13 +215,16 @@ impl StdoutMerger {
         !self.state.early_updates.is_empty()
     }
 
-    /// Continues without the updates that are missing. No text is skipped from then on, since the
+    /// Continues without the updates that are missing, and the lines of which they have a part.
+    /// No text is skipped from then on, since the
     /// offsets are no longer those of the process that has printed it.
     pub fn close_gaps(&mut self) {
         while let Some((&worker_index, updates)) = self.state.early_updates.iter().next() {
             let next_offset = updates.iter().map(|update| update.preceding_bytes).min();
             self.state.applied_bytes[worker_index as usize] = next_offset.unwrap_or_default();
             self.state.merged_bytes = self.state.merged_bytes.max(self.state.skipped_bytes);
+            self.state.has_closed_gap = true;
+            self.state.streams.values_mut().for_each(|stream| stream.may_lack_text = true);
             self.apply_due_updates(worker_index);
         }
     }
@@ -234,9 +256,13 @@ impl StdoutMerger {
     fn apply_update(&mut self, update: StdoutUpdate) {
         for StdoutChunk { rank, offset, position, keeps_lines_whole, bytes } in update.chunks {
             // Every node repeats a chunk with the same bounds.
-            let stream = self.state.streams.entry(rank).or_default();
+            let may_lack_text = self.state.has_closed_gap;
+            let new_stream = RankStream { may_lack_text, ..RankStream::default() };
+            let stream = self.state.streams.entry(rank).or_insert(new_stream);
             if offset >= stream.next_offset {
-                stream.next_offset = offset + bytes.len() as u64;
+                let end_offset = offset + bytes.len() as u64;
+                let bytes = stream.remove_damaged_line(offset, bytes);
+                stream.next_offset = end_offset;
                 let lines = if keeps_lines_whole {
                     stream.complete_lines(&bytes)
                 } else if stream.partial_line.is_empty() {

@@ -132,3 +132,43 @@ fn text_without_newlines_streams_in_the_same_order_for_any_epochs() {
     assert_eq!(expected[0].len(), 4 << 16);
     assert!([999, 65_536].into_iter().all(|interval| merge_steps(&steps, interval) == expected));
 }
+
+#[test]
+fn closed_gap_omits_the_lines_of_which_it_has_a_part() {
+    let chunks = [
+        (0, "first\nlabel 1: "),
+        (1, "last 12"),
+        (0, "1\nlabel 2: "),
+        (1, "34"),
+        (2, "label 3: "),
+        (0, "2"),
+        (0, "2\nwhole\n"),
+        (2, "3\n"),
+    ];
+    let (mut merger, mut printed) = (StdoutMerger::new(1, &std::env::temp_dir()), Vec::new());
+    let mut offsets = [0; 3];
+    for (index, (rank, text)) in chunks.into_iter().enumerate() {
+        let position = StdoutPosition::Step(Step(0));
+        let update = StdoutUpdate {
+            stage: EpochStage::Saved(Epoch(1)),
+            worker_index: 0,
+            preceding_bytes: offsets.iter().sum(),
+            chunks: vec![StdoutChunk {
+                rank: Rank(rank as u32),
+                offset: offsets[rank],
+                position,
+                keeps_lines_whole: true,
+                bytes: text.into(),
+            }],
+            watermark: if index + 1 == chunks.len() { StdoutPosition::End } else { position },
+        };
+        offsets[rank] += text.len() as u64;
+        if !(2..5).contains(&index) {
+            merger.add_update(update, &mut printed).unwrap();
+        }
+    }
+    merger.close_gaps();
+    merger.write_ordered_text(&mut printed).unwrap();
+    assert!(merger.is_complete());
+    assert_eq!(String::from_utf8(printed).unwrap(), "first\nwhole\n");
+}
