@@ -24,13 +24,13 @@ the switch fails the same write.
 ## Fix
 
 The held text is in the stdout journal before the switch, so the hand-over needs no large write. The first command
-repeats its last records for as long as its successor waits, and the successor cannot take it for lost while the disk is
+repeats its last records for up to 15 s, and the successor cannot take it for lost while the disk is
 full. If they still fail, the successor continues from the journal, and keeps the ranks' logs. See
 [launch-end-design.md](launch-end-design.md).
 
 ## Cost
 
-The first job ends up to 27 s later on a full disk.
+The first job ends up to 15 s later on a full disk.
 
 ## Test
 

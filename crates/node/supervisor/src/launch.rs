@@ -163,7 +163,9 @@ fn watch_process(
     let (kill_sender, kill_receiver) = oneshot::channel::<()>();
     let process = RankProcess::new(identity, pid, kill_sender);
     let (sink, generation) = (context.config.stderr_sink.clone(), process.generation.clone());
-    stderr_tasks.spawn(read_lines(stderr, move |line| {
+    // The step timeouts of all workers would count a rank's wait for the reader.
+    let may_wait = context.config.step_timeout.is_none();
+    stderr_tasks.spawn(read_lines(stderr, may_wait, move |line| {
         sink(format!("[rank {}, generation {}] {line}", identity.rank, generation.get()));
     }));
     let (inputs, emit_event) = (context.inputs.clone(), context.on_event.clone());
@@ -175,12 +177,14 @@ fn watch_process(
     process
 }
 
-async fn read_lines(stderr: pipe::Receiver, on_line: impl Fn(&str)) {
+async fn read_lines(stderr: pipe::Receiver, may_wait: bool, on_line: impl Fn(&str)) {
     let mut reader = BufReader::with_capacity(1024, stderr);
     let mut line = Vec::new();
     while let Ok(1..) = (&mut reader).take(MAX_LINE_BYTES).read_until(b'\n', &mut line).await {
         on_line(String::from_utf8_lossy(&line).trim_end_matches(['\r', '\n']));
         line.clear();
-        crate::stderr_backlog::wait_for_capacity(reader.get_ref()).await;
+        if may_wait {
+            crate::stderr_backlog::wait_for_capacity(reader.get_ref()).await;
+        }
     }
 }

@@ -78,8 +78,10 @@ impl StdoutWriter {
                 parts.push((offset, &remaining_bytes[..length]));
                 remaining_bytes = &remaining_bytes[length..];
             }
-            let file = self.private_file.as_ref().unwrap_or(&self.stream);
-            let result = file.sync_data().tolerate(ErrorKind::InvalidInput).map(drop);
+            // A file system can keep a deferred error for the description that has written.
+            let files = self.private_file.iter().chain([&self.stream]);
+            let results = files.map(|file| file.sync_data().tolerate(ErrorKind::InvalidInput));
+            let result = Vec::from_iter(results).into_iter().try_for_each(|it| it.map(drop));
             has_sync_failed |= result.is_err();
             result
         })

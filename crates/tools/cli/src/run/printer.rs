@@ -27,6 +27,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_INPUT_COUNT: usize = 256;
 /// The time in which a reader that is not paused takes the last text of a launch.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
+/// After that time, how long the records of a hand-over are repeated.
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOVERY_ERROR: &str = "cannot read the stdout journal of the previous `respare run`";
 
 pub enum PrinterInput {
@@ -257,12 +259,13 @@ impl Printer {
             std::thread::sleep(RECORD_POLL_INTERVAL);
         }
         let files = queue.get_journal().files.clone();
-        let timeout = queue.journal.as_ref().map_or(Duration::ZERO, |(_, timeout)| *timeout);
         // Without `end-L`, the next launch takes this one for lost, and keeps the ranks' logs.
         let mut record_end = |is_delivered| loop {
             let result = files.record_delivery(is_delivered).map_err(Into::into);
             match result.and_then(|()| queue.record_end(&merger)) {
-                Err(_) if Instant::now() < deadline + timeout => std::thread::sleep(RETRY_DELAY),
+                Err(_) if Instant::now() < deadline + HAND_OVER_TIMEOUT => {
+                    std::thread::sleep(RETRY_DELAY)
+                }
                 result => return result,
             }
         };
