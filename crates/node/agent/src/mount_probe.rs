@@ -9,7 +9,8 @@ use respare_protocol::{Input, JobState, MountFault};
 use respare_publisher::directory::{OutputDirectory, get_staging_path};
 use respare_publisher::error::{OutputError, is_disk_full, is_outage_error};
 use respare_shard::run_in_background;
-use respare_types::{Epoch, JobId};
+use respare_types::event::{OutageCause, Role};
+use respare_types::{Epoch, Incarnation, JobId};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 use rustix::io::Errno;
 use tokio::sync::oneshot;
@@ -26,6 +27,9 @@ const TEST_FILE_BYTES: usize = 1 << 20;
 /// The failure timeouts by which an epoch must be late for the probes to write a file too, and for which
 /// that write must then block. A client can lose a storage server, and still reach that of the metadata.
 const BLOCKED_WRITE_FACTOR: u32 = 10;
+/// The failure timeouts for which a spare's write error stays reported. A worker's next attempt, which shows
+/// the end of the same fault, can come much later.
+const WRITE_RETENTION_FACTOR: u32 = 15;
 const SMALL_FILE_BYTES: usize = 4096;
 
 /// No client can answer a change from its cache.
@@ -108,6 +112,10 @@ struct ProbeState {
     retained_until: Option<Instant>,
     /// The time of the last error, until a test write has found space.
     full_disk_suspected_at: Option<Instant>,
+    /// Whether this node is a spare, while the job waits for errors of the file system.
+    is_idle_in_outage: bool,
+    /// The last error of such a spare's test write, with its time.
+    write_error: Option<(Instant, String)>,
     saved_epoch: Option<Epoch>,
     /// When the epoch after `saved_epoch` should begin.
     epoch_due_at: Option<Instant>,
@@ -139,9 +147,11 @@ impl MountProbe {
         (state.target, state.is_urgent) = (target, is_urgent);
     }
 
-    /// Call it with each new state of the job.
-    pub fn observe_epochs(&self, job: &JobState) {
+    /// Call it with each new state of the job. `own` is this node's incarnation.
+    pub fn observe_state(&self, job: &JobState, own: Incarnation) {
         let mut state = self.lock_state();
+        state.is_idle_in_outage = job.get_outage_cause() == Some(OutageCause::FileSystemErrors)
+            && job.members.get(&own).is_some_and(|member| member.role == Role::Spare);
         if std::mem::replace(&mut state.saved_epoch, job.get_saved_epoch()) != state.saved_epoch {
             state.epoch_due_at = None;
         }
@@ -201,7 +211,8 @@ impl MountProbe {
                     if tests_all_mounts {
                         probe.lock_state().has_lost_other_mount = fault.is_some();
                     }
-                    fault.or_else(|| probe.find_full_disk(&staging))
+                    let fault = fault.or_else(|| probe.find_full_disk(&staging));
+                    fault.or_else(|| probe.find_write_error(&staging))
                 }
                 Err(error) => Some(describe_fault(&OutputDirectory::new(&path, job), error)),
             };
@@ -226,6 +237,23 @@ impl MountProbe {
         error.map(|error| {
             MountFault::DiskFull(format!("{error}; the output disk is full: free some space"))
         })
+    }
+
+    /// Without this, a node that writes nothing would pass for one that can.
+    fn find_write_error(&self, directory: &Path) -> Option<MountFault> {
+        let is_due = {
+            let state = self.lock_state();
+            // Each restart ends the outage for a while.
+            state.is_idle_in_outage || state.write_error.is_some()
+        };
+        let result = is_due.then(|| write_test_file(directory, SMALL_FILE_BYTES))?;
+        let mut state = self.lock_state();
+        if let Some(error) = result.err().filter(is_outage_error) {
+            state.write_error = Some((Instant::now(), error.to_string()));
+        }
+        let retention = WRITE_RETENTION_FACTOR * self.failure_timeout;
+        state.write_error.take_if(|(time, _)| time.elapsed() >= retention);
+        state.write_error.clone().map(|(_, error)| MountFault::Failed { error, is_transient: true })
     }
 
     /// Call it before an error is reported that a lost mount can cause. It blocks for a limited time.
