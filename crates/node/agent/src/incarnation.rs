@@ -14,7 +14,7 @@ use respare_protocol::{
 use respare_shard::{Shard, run_in_background};
 use respare_supervisor::Supervisor;
 use respare_transfer::JobClock;
-use respare_types::event::{Event, EventRecord};
+use respare_types::event::{Event, EventRecord, OutageCause};
 use respare_types::interval::compute_background_cost;
 use respare_types::ranks::RankEvent;
 use respare_types::signal::{JobSignal, SIGTERM};
