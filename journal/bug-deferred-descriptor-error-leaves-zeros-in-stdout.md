@@ -1,4 +1,4 @@
-# Deferred descriptor error leaves zeros in stdout
+# A deferred error of one descriptor left zeros in stdout
 
 ## Found by
 
@@ -6,23 +6,21 @@ Tester of fixes.
 
 ## Symptom
 
-One write to stdout is accepted and dropped, and its EDQUOT is reported at the next fsync or close of that descriptor
-(DEFER_WRITE_ERRORS).
-
-Expected: all text, or a failure that keeps the ranks' logs. Got: status 0, no warning, zeros in place of the text (with
-`>>`, missing lines).
-
-Frequency: 3 of 3; control 0 of 3.
+A file system accepted and dropped one write to stdout, and reported `EDQUOT` at the next `fsync` of that descriptor.
+The file had zeros, and the status was 0.
 
 ## Cause
 
-cli/src/stdout_writer.rs, write_text writes through `stream` but synchronizes only `private_file`.
+`write_text` wrote through the inherited description, and synchronized only its private one.
 
 ## Fix
 
-Open. The finder proposes: Synchronize both, and take an error of either; the second sync has no dirty data. Regression:
-no
+It synchronizes both, and writes the batch again after an error of either.
+
+## Cost
+
+A second `fdatasync` per batch, which finds no dirty data.
 
 ## Test
 
-Case `deferred-descriptor-error-leaves-zeros-in-stdout`, which is expected to fail.
+Case `deferred-descriptor-error-leaves-zeros-in-stdout`.

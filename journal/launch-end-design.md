@@ -36,12 +36,21 @@ In all of these cases the job directory with the ranks' logs is kept, and the la
 ## Errors of stdout
 
 A regular file is written again after a full disk or an outage, for as long as the job runs. NFS accepts a write and reports its failure
-later, after dropping the data, so a plain retry would leave zeros with status 0. Each batch is therefore synchronized, and after any error
+later, after dropping the data, so a plain retry would leave zeros with status 0. Each batch is therefore synchronized, and after an error of that call, or any error on NFS,
 its parts are written again at their offsets. That uses a second open file description, whose error state a shared stderr cannot consume.
 
 Held text beyond 64 MiB goes to an unlinked file in the job directory, in synchronized blocks of 4 MiB. A block that cannot be written stays in memory.
 The job waits for the same disk, which bounds that memory. Reading the text back from the ranks' logs would save this copy, but needs each log's start
 offset on the wire, and logs that nobody edits.
+
+## The Slurm job of a superseded launch
+
+A launcher that learns of the switch creates `hand-over-JOB-L`, and later cancels its own job. Its successor tries to create the same file
+3 T + 1 s after the switch. If that succeeds, it cancels the first job itself, without waiting for Slurm to set the batch host `DOWN`: a reboot before that would
+requeue the script. Otherwise it keeps watching for the loss of that host. Both ignore the steps of their own job, and wait for those of others.
+A batch host that is only paused is cancelled too. The journal covers its stdout, and the logs are kept.
+
+Disabling the requeue alone was rejected, since the job would keep its nodes until `SlurmdTimeout`.
 
 ## Cost
 
