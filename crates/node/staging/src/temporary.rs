@@ -237,8 +237,11 @@ impl TemporaryPaths {
             || is_restore
             || logs_overwrites
             || has_history && !matches!(call, PathCall::Open { .. } | PathCall::RemoveFile { .. });
-        if matches!(call, PathCall::Rename { .. }) {
+        if let PathCall::Rename { flags, .. } = call {
             self.record_rename(source, target)?;
+            if flags & libc::RENAME_EXCHANGE != 0 {
+                self.record_rename(target, source)?;
+            }
         } else if let Some(source) = source.filter(|_| !has_history) {
             self.undo_log.iter().try_for_each(|log| log.add_cache_change(source, LAST_EPOCH))?;
             self.record_rewrite(source, LAST_EPOCH)?;
