@@ -25,6 +25,9 @@ and the cut's own messages are unread in it.
 
 Every descriptor that is recorded as the lower half's gets `FD_CLOEXEC`.
 
+The first version also set the flag during MPI's initialization. A singleton of Open MPI then could not pass its pipes to `orted`,
+which `wrong_kind_fails_the_job::open_mpi` showed in every run. Those descriptors now get it when the initialization ends.
+
 ## Cost
 
 Counted: one `fcntl` per descriptor that MPI creates.

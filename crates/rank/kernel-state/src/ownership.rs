@@ -187,7 +187,11 @@ pub fn run_in_reserved_range<R>(initialize: impl FnOnce() -> R) -> io::Result<R>
 pub fn claim_number(number: RawFd) -> RawFd {
     let must_move = !IS_SETTLED.load(SeqCst) && number < RESERVED_NUMBERS.start;
     let number = if must_move { move_to_reserved_range(number).unwrap_or(number) } else { number };
-    record_lower_descriptor(number);
+    // MPI can pass a descriptor to a daemon during its initialization, whose end sets the flags.
+    match IS_INITIALIZING.load(SeqCst) {
+        true => record_descriptor(number, 0),
+        false => record_lower_descriptor(number),
+    }
     number
 }
 
