@@ -7,8 +7,7 @@ Tester of clients.
 ## Symptom
 
 An unprivileged program keeps writing an open MPI-IO file that has no write permission, after a chmod or because of its
-umask, and one worker is killed. It is the lead "`reopen_file` fails on an MPI-IO file that has become read-only" of
-KNOWN-BUGS.md, which had no case. The same with a POSIX descriptor is restored.
+umask, and one worker is killed. The same with a POSIX descriptor is restored.
 
 Expected: status 0 and the file of mpiexec. Got: every cut is saved, every restore fails with "error ... from the
 runtime's own call of MPI_File_open", and the status is 1.

@@ -17,8 +17,7 @@ Frequency: 4 of 4; control 0 of 3.
 ## Cause
 
 `check_short_write` (preload/staging/src/failures.rs) reports a short write only if `f_bavail` is 0. XFS stops with
-1,007 blocks still available. A quota has the same effect, by reading; this kernel has no quota format. It is a lead of
-KNOWN-BUGS.md section 3.
+1,007 blocks still available. A quota has the same effect, by reading; this kernel has no quota format.
 
 ## Fix
 

@@ -15,8 +15,7 @@ Frequency: 3 of 3; control 0 of 3.
 
 ## Cause
 
-cli/src/agent/job_directories.rs refuses without asking whether any rank has used that directory. FAMILIES.md asked for
-the refusal for a job with a scratch file there, and CHANGELOG.md states it for all, so this is a cost to decide on. The
+cli/src/agent/job_directories.rs refuses without asking whether any rank has used that directory. The
 start's warning appears only if the path has the job id; a prolog's `mktemp -d` name gets none, and the user learns of
 it hours later.
 
