@@ -27,7 +27,8 @@ had its own list of errors. Nine more turned an error of the agent's own I/O int
 The first attempt closed the duplicate through glibc's `syscall`. In the lower half, whose destructor runs first, that moves each new
 descriptor to another number, and its close consumed the error.
 
-`file-error-reaches-program` fails single operations of a script with every kind of call.
+`file-error-reaches-program` fails single operations of a script with every kind of call. It found that `cp` gives up after a failed
+`fstat`, which is now reported too.
 
 ## The agent's own calls
 

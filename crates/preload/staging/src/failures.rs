@@ -98,7 +98,7 @@ pub(crate) fn check_failed_change(descriptor: c_int) {
     }
 }
 
-/// Returns `result`, that of a write, a copy or a sync of `descriptor`. The error of a copy can be its
+/// Returns `result`, that of a write, a copy, a sync or an `fstat` of `descriptor`. The error of a copy can be its
 /// source's, so only an outage is reported.
 pub(crate) fn check_write_result<T: ReturnValue>(descriptor: c_int, result: T) -> T {
     if result == T::FAILURE && is_outage_error(Errno::get_last()) {

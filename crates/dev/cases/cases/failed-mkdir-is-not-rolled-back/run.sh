@@ -7,4 +7,5 @@ source "$common_directory/single_fault.sh"
 check_fault mkdir '^mkdir mkdir .*/entry$' 'mkdir entry; [ -d entry ] && echo right > result'
 check_fault symlink '^ln symlink .*/entry$' 'ln -s target entry; [ -L entry ] && echo right > result'
 check_fault stat '^stat getattr .*/files/entry$' 'touch entry; stat entry && echo right > result'
+FAULT_INDEX=3 check_fault fstat '^cp getattr .*/files/result$' 'echo right > entry; cp entry result'
 [ "$failure_count" = 0 ]

@@ -14,7 +14,7 @@ use super::{FileId, is_empty_path};
 use crate::agent::{CallKind, Message, PathCall, forward_call};
 use crate::call_state::ForwardedCall;
 use crate::environment::OUTSIDE_FLAG_PATH;
-use crate::failures::check_path_call;
+use crate::failures::{check_path_call, check_write_result};
 use crate::kernel::{self, check_result, has_type};
 use crate::locations::{is_in_staging, is_staging_path};
 use crate::{Result, Text};
@@ -96,7 +96,8 @@ pub(super) unsafe fn read_descriptor_status(
 ) -> Result<()> {
     // SAFETY: the caller passes a buffer, which a successful call fills.
     unsafe {
-        check_result(call_unstaged!(libc::SYS_fstat, descriptor, result))?;
+        let status = call_unstaged!(libc::SYS_fstat, descriptor, result);
+        check_result(check_write_result(descriptor, status))?;
         replace_listing_status(descriptor, &mut *result);
     }
     Ok(())

@@ -36,9 +36,7 @@ fn get_pointer(path: Option<&CStr>) -> Text {
 /// Checks the descriptors that the kernel closes when it starts `file`. A search tries absent files.
 fn check_closed_descriptors(file: Option<&CStr>) {
     if file.is_none_or(|file| kernel::check_access(file, libc::X_OK).is_ok()) {
-        let check = || check_deferred_errors(|descriptor| !kernel::is_inheritable(descriptor));
-        // Without memory for the stack, the start of the program fails too.
-        let _ = crate::filter::call_with_large_stack(check);
+        check_deferred_errors(|descriptor| !kernel::is_inheritable(descriptor));
     }
 }
 
