@@ -384,6 +384,7 @@ impl<'a> ChangeWriter<'a> {
             || old_file.uid() != staging.metadata().context("inspect", staging)?.uid()
             || access(path.parent().unwrap_or(&path), Access::WRITE_OK).is_err()
             || attributes.merge_changes(self.get_base_attributes(change), old_file) != *attributes
+            || self.directory.keep_foreign_group(*attributes, old_file).context("inspect", &path)? != *attributes
             || change.extended_attributes.as_ref().map_or(Ok(false), has_other_attributes).context("inspect", &path)?
             // A reader follows a file that grows, or uses it as a lock.
             || (change.history.base_length.is_some_and(|length| Some(length) < change.kind.get_content().map(Content::get_length))
@@ -553,7 +554,11 @@ impl<'a> ChangeWriter<'a> {
         fs::create_dir(temporary).context("create", temporary)?;
         let result = find_extended_attributes(self.directory, name, extended_attributes, true)
             .and_then(|extended| match attributes {
-                Some(attributes) => apply_open_attributes(temporary, attributes, Some(&extended)),
+                Some(attributes) => {
+                    let attributes =
+                        self.directory.keep_foreign_group(*attributes, &temporary.metadata()?)?;
+                    apply_open_attributes(temporary, &attributes, Some(&extended))
+                }
                 None => extended.apply(temporary),
             });
         result.context("create", &self.directory.get_published_path(name))

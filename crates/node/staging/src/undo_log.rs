@@ -12,6 +12,7 @@ mod in_place;
 mod reordering;
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, Write};
@@ -25,6 +26,7 @@ use respare_output_client::private_directories::create_private_directories;
 use respare_output_client::protocol::RESTORED_FILE_PREFIX;
 use respare_publisher::directory::{OWNER_PERMISSIONS, generate_unique_name};
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
+use respare_publisher::other_writers::has_writer;
 use respare_types::{Epoch, Generation, JobId};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
@@ -66,6 +68,8 @@ enum Original {
     },
     /// No snapshot of regions holds the path, so only a rollback to this epoch or an earlier one removes it.
     AbsentAtCut(Epoch),
+    /// A hard link beside the entry keeps the removed file.
+    LinkedFile,
 }
 
 /// The log of one job, as one generation sees it.
@@ -95,7 +99,7 @@ impl UndoLog {
         }
     }
 
-    fn is_huge_page_path(&self, path: &Path) -> bool {
+    pub fn is_huge_page_path(&self, path: &Path) -> bool {
         self.huge_page_mounts.iter().any(|mount| path.starts_with(mount))
     }
 
@@ -104,7 +108,7 @@ impl UndoLog {
         let root = roots.max_by_key(|root| root.as_os_str().len())?;
         let root = if self.is_huge_page_path(path) { Path::new(HUGE_PAGE_LOG_ROOT) } else { root };
         let key = compute_checksum(path.as_os_str().as_bytes());
-        Some(root.join(&self.name).join(format!("{}-{key:016x}", self.generation.0)))
+        Some(self.choose_directory(root).join(format!("{}-{key:016x}", self.generation.0)))
     }
 
     /// Runs before a change of `path`. Returns `false` if it adds no entry, because another rank
@@ -116,6 +120,26 @@ impl UndoLog {
     /// The same without the content. A restart from the beginning fails if the file has changed.
     pub fn add_uncopied_file(&self, path: &Path) -> Result<bool> {
         self.create_entry(path, false)
+    }
+
+    /// The same for the removal of a file, without a copy. Returns `false` also if a process can still write
+    /// that file, or if it cannot be linked.
+    pub fn add_linked_file(&self, path: &Path) -> Result<bool> {
+        let entry_path = self.find_entry_path(path);
+        let entry_path = entry_path.filter(|it| !it.exists() && has_writer(path) == Some(false));
+        let Some(entry_path) = entry_path else { return Ok(false) };
+        let link = cache_entries::get_linked_file_path(&entry_path);
+        let keep_file = || {
+            create_log_directory(entry_path.parent().expect("an entry lies in a directory"))?;
+            create_private_directories(link.parent().expect("a link lies in a directory"))?;
+            let result =
+                tolerate_unreachable(fs::hard_link(path, &link).tolerate(ErrorKind::AlreadyExists));
+            match result.tolerate(ErrorKind::CrossesDevices)?.flatten() {
+                Some(_) => persist_entry(&entry_path, path, Original::LinkedFile, None),
+                None => Ok(false),
+            }
+        };
+        keep_file().context("keep the original of", path)
     }
 
     /// Runs before a rank with regions creates `path` after the cut of `epoch`.
@@ -223,27 +247,43 @@ impl UndoLog {
         let _ = entry_path.inspect(|it| cache_entries::remove_markers(it)).map(fs::remove_file);
     }
 
+    /// Returns the directory for new entries in `root`. Another user can have taken any name there.
+    fn choose_directory(&self, root: &Path) -> PathBuf {
+        let mut directory = root.join(&self.name);
+        for index in 1u64.. {
+            if is_absent(&directory) || is_own_directory(&directory).unwrap_or(true) {
+                break;
+            }
+            directory = root.join(format!("{}-{index}", self.name));
+        }
+        directory
+    }
+
     fn list_directories(&self) -> impl Iterator<Item = PathBuf> {
-        self.roots.iter().map(|root| root.join(&self.name))
+        self.roots.iter().map(|root| self.choose_directory(root))
+    }
+
+    /// Also lists those that are no longer chosen, because another user has released an earlier name.
+    fn search_directories(&self) -> BTreeSet<PathBuf> {
+        let entries = self.roots.iter().flat_map(fs::read_dir).flatten().flatten();
+        let prefix = format!("{}-", self.name);
+        let entries = entries.filter(|it| it.file_name().as_bytes().starts_with(prefix.as_bytes()));
+        entries.map(|entry| entry.path()).chain(self.list_directories()).collect()
     }
 
     /// Applies and removes the entries of earlier generations.
     pub fn undo_earlier_generations(&self) -> Result<()> {
-        for directory in self.list_directories() {
-            Self::run_exclusively(&directory, |link| self.finish_reorderings(&directory, link))
-                .context("undo the changes listed in", &directory)?;
-        }
-        // A history can replace entries in any directory.
-        for directory in self.list_directories() {
-            Self::run_exclusively(&directory, |link| {
-                InPlaceUndo::apply_histories(self, &directory, link)
+        let directories = self.search_directories();
+        let apply_to_all = |apply: &dyn Fn(&Path, &RootLink) -> io::Result<()>| {
+            directories.iter().try_for_each(|directory| {
+                Self::run_exclusively(directory, |link| apply(directory, link))
+                    .context("undo the changes listed in", directory)
             })
-            .context("undo the changes listed in", &directory)?;
-        }
-        self.list_directories().try_for_each(|directory| {
-            Self::run_exclusively(&directory, |link| self.apply_entries(&directory, link))
-                .context("undo the changes listed in", &directory)
-        })
+        };
+        apply_to_all(&|directory, link| self.finish_reorderings(directory, link))?;
+        // A history can replace entries in any directory.
+        apply_to_all(&|directory, link| InPlaceUndo::apply_histories(self, directory, link))?;
+        apply_to_all(&|directory, link| self.apply_entries(directory, link))
     }
 
     /// No agent may start a rank while another one can still apply an entry.
@@ -312,7 +352,10 @@ impl UndoLog {
                         || !matches!(original, Original::UncopiedFile { .. }))
                 {
                     let path = link.get_path(&path);
-                    run_with_writable_parent(&path, || restore_original(&path, original, content))?;
+                    let entry_path = link.get_path(&entry_path);
+                    run_with_writable_parent(&path, || {
+                        restore_original(&entry_path, &path, original, content)
+                    })?;
                 }
                 self.remove_applied_entry(&entry_path, link)?;
             }
@@ -324,6 +367,8 @@ impl UndoLog {
         let logs = link.get_path(&cache_entries::get_append_logs_path(entry_path));
         // `respare verify` needs the logs of the appends that remain.
         remove_logs(&logs, |epoch| epoch >= self.resumed_epoch || !logs.is_symlink())?;
+        let linked_file = cache_entries::get_linked_file_path(entry_path);
+        fs::remove_file(link.get_path(&linked_file)).tolerate(ErrorKind::NotFound)?;
         fs::remove_file(link.get_path(entry_path))
     }
 
@@ -400,7 +445,7 @@ impl RootLink {
 /// Removes the originals of temporary files that `job`, which has ended, has kept on this host.
 pub fn remove_undo_log(job: JobId) {
     let log = UndoLog::new(&UnstagedDirectories::new(&[]), job, Generation(0));
-    for directory in log.list_directories() {
+    for directory in log.search_directories() {
         if is_own_directory(&directory).unwrap_or(false) {
             let _ = fs::remove_dir_all(directory);
         }
@@ -496,6 +541,7 @@ pub fn run_with_writable_parent(
 }
 
 fn restore_original(
+    entry_path: &Path,
     path: &Path,
     original: Original,
     mut content: BufReader<File>,
@@ -510,6 +556,15 @@ fn restore_original(
     };
     match original {
         Original::Absent | Original::AbsentAtCut(_) => remove_path()?,
+        Original::LinkedFile => {
+            let link = cache_entries::get_linked_file_path(entry_path);
+            // An interrupted rollback has moved it back already.
+            if find_entry(&link)?.is_some() {
+                remove_path()?;
+                create_private_directories(path.parent().expect("the path lies in a root"))?;
+                fs::rename(link, path)?;
+            }
+        }
         Original::UncopiedFile { length, modification_time } => {
             let revision = find_entry(path)?.map(|entry| (entry.len(), entry.modified().ok()));
             if revision != Some((length, Some(modification_time))) {
@@ -676,7 +731,7 @@ mod tests {
         assert_eq!(fs::read_to_string(&paths[1]).unwrap(), "original");
         paths.iter().for_each(|path| fs::write(path, "current").unwrap());
         for (path, original, content) in entries {
-            let _ = restore_original(&paused_link.get_path(&path), original, content);
+            let _ = restore_original(&directory, &paused_link.get_path(&path), original, content);
             assert_eq!(fs::read_to_string(path).unwrap(), "current");
         }
         assert!(!paused_link.remove().unwrap());
