@@ -4,7 +4,7 @@
 //! | The user has | Result |
 //! |---|---|
 //! | removed a file that the epoch has yet to change, or all files that it has published | Nothing more is published. |
-//! | removed only files to which the epoch appends, and kept another that it changes | These appends are skipped. |
+//! | removed only files to which the epoch appends, and kept another that it changes | These appends are skipped, and the files that the epoch would remove stay. |
 //! | copied the job's directory and the epoch changes outside names, or moved them with it | Nothing more is published. |
 //! | copied that directory without modification times, and the epoch overwrites or removes a file | Nothing more is published. |
 //! | changed such a file | That file stays, and so do those that the epoch would remove, which it may name. |
@@ -105,11 +105,11 @@ fn list_steps<'a>(changes: &'a [Change], replay: Option<&Replay<'a>>) -> Vec<Ste
 
 /// Returns whether `change` only adds bytes at the end of a file.
 fn is_pure_append(Change { kind, history, .. }: &Change) -> bool {
-    // The first extent starts with the old bytes of its block.
+    // The first extent starts with the old bytes of its block, which only `O_APPEND` is known to keep.
     matches!(kind, ChangeKind::Patch { content, previous_length, length, .. }
         if length >= previous_length
-            && (history.is_appended
-                || content.extents.iter().all(|it| it.offset + it.length > *previous_length)))
+            && history.is_appended
+            && content.extents.iter().all(|it| it.offset + it.length > *previous_length))
 }
 
 impl<'a> ChangeWriter<'a> {
@@ -205,6 +205,8 @@ impl<'a> ChangeWriter<'a> {
         if let Some(name) = removed_logs.first().filter(|_| !has_applied_file && !has_kept_file) {
             return self.abandon_epoch(epoch, name, REMOVAL_CAUSE);
         }
+        // The removed file can be the successor of one that the epoch removes.
+        has_conflict |= !removed_logs.is_empty();
         for name in removed_logs {
             tracing::warn!(
                 "{} {REMOVAL_CAUSE} job {}, so what its epoch {epoch} appends to that file stays unpublished, below {}",

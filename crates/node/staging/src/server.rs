@@ -29,7 +29,9 @@ use respare_types::ranks::{GenerationPlan, RankFailureKind};
 use respare_types::{Epoch, Generation, Rank};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
-use self::call_errors::{PREALLOCATION_FLAG, is_program_error, should_repeat_call};
+use self::call_errors::{
+    PREALLOCATION_FLAG, is_foreign_error, is_program_error, should_repeat_call,
+};
 use crate::append_log::{AppendLogs, Opener, is_append_open};
 use crate::background::{Background, PublishResult};
 use crate::client::{Client, list_written_names};
@@ -517,6 +519,12 @@ impl Server {
                 if is_program_error(&call.request.operation, cause, &self.directory.staging)
                     // The directory of an earlier generation is being removed.
                     || !is_current && cause.kind() == io::ErrorKind::StaleNetworkFileHandle => {}
+            OutputError::Io { path, cause, .. }
+                if self.directory.list_remote_stagings().is_ok_and(|stagings| {
+                    let own_paths = stagings.iter().chain(&self.launch_directory);
+                    let own_paths = own_paths.chain([&self.directory.staging]);
+                    is_foreign_error(path, cause, own_paths.map(PathBuf::as_path))
+                }) => {}
             OutputError::Io { .. } if !error.is_outage() => {
                 self.fail_round(error.to_string(), RankFailureKind::Crashed)
             }

@@ -5,8 +5,9 @@
 use std::io;
 use std::path::Path;
 
+use procfs::process::Process;
 use respare_output_client::protocol::{Operation, PathCall, STAGED_DESCRIPTOR_FLAG};
-use respare_publisher::error::{OutputError, Result};
+use respare_publisher::error::{OutputError, Result, is_disk_full, is_outage_error};
 
 use crate::path_calls::is_write_open;
 
@@ -73,4 +74,29 @@ pub fn should_repeat_call(operation: &Operation, result: &Result<()>) -> bool {
             ),
             _ => false,
         }
+}
+
+/// Returns whether the error `cause` at `path` is one that a plain run gets too: that of a file system which
+/// has no staged file, and which may be stale or locked for good. `own_paths` are on those of the job.
+pub fn is_foreign_error<'a>(
+    path: &Path,
+    cause: &io::Error,
+    mut own_paths: impl Iterator<Item = &'a Path>,
+) -> bool {
+    let is_transient =
+        matches!(cause.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
+            || is_disk_full(cause.kind())
+            || is_outage_error(cause) && cause.kind() != io::ErrorKind::StaleNetworkFileHandle;
+    if is_transient {
+        return false;
+    }
+    // The table answers without a call to that file system.
+    let Ok(mounts) = Process::myself().and_then(|process| process.mountinfo()) else {
+        return false;
+    };
+    let find_device = |path: &Path| {
+        let mounts = mounts.iter().filter(|mount| path.starts_with(&mount.mount_point));
+        mounts.max_by_key(|mount| mount.mount_point.as_os_str().len()).map(|mount| &mount.majmin)
+    };
+    find_device(path).is_some_and(|device| own_paths.all(|own| find_device(own) != Some(device)))
 }
