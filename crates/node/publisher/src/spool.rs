@@ -144,7 +144,7 @@ pub struct SpoolReader {
     next_part: Option<SpooledBytes>,
 }
 
-/// `directory` gets the file of the [`Spool`].
+/// `directory` gets the file of the spool.
 pub fn create_spooled_pipe(directory: &Path) -> (SpoolReader, SpoolWriter) {
     let (spool, (sender, parts)) = (Spool::new(directory), mpsc::channel());
     (SpoolReader { spool: spool.clone(), parts, next_part: None }, SpoolWriter(spool, sender))
