@@ -22,7 +22,7 @@ use crate::readers::tolerate_exit;
 use crate::workspace::{Entry, Workspace};
 
 /// Returns whether one of `process_ids` can write `path`, or any other process that the kernel reveals.
-fn is_open_for_writing(path: &Path, process_ids: &[u32]) -> Result<bool> {
+pub fn is_open_for_writing(path: &Path, process_ids: &[u32]) -> Result<bool> {
     for &process_id in process_ids {
         let paths = tolerate_exit(list_writable_paths(process_id), process_id)?;
         if paths.iter().any(|other| other == path) {

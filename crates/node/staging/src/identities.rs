@@ -66,6 +66,7 @@ impl Workspace {
                 if published.is_none()
                     && identity.inode == entry.metadata.ino()
                     && path == entry.path.as_os_str().as_encoded_bytes()
+                    && !self.is_link_member(&name, identity.inode)?
                 {
                     return Ok(reply);
                 }
@@ -113,7 +114,10 @@ impl Workspace {
         // A directory of inputs gets a twin in the output directory.
         let input = if lower.metadata.is_dir() { self.find_input(name)? } else { None };
         let entry = input.as_ref().filter(|input| input.metadata.is_dir()).unwrap_or(lower);
-        let step = if self.has_reserved_inode(entry)? { COLLISION_STEP } else { 0 };
+        // A link that the program has made of this file shows its number too.
+        let is_collision =
+            self.has_reserved_inode(entry)? && !self.is_link_member(name, entry.metadata.ino())?;
+        let step = if is_collision { COLLISION_STEP } else { 0 };
         let inode = entry.metadata.ino().wrapping_add(step);
         Ok(Identity { inode, is_input: entry.layer == Layer::Input })
     }

@@ -105,6 +105,13 @@ impl Workspace {
             PathCall::ChangeInput { .. } => true,
             _ => false,
         };
+        if let (&PathCall::Open { flags, .. }, Some(name), Some(entry)) =
+            (call, target.location.get_name(), &target.entry)
+            && flags as i32 & (libc::O_WRONLY | libc::O_TRUNC | libc::O_PATH) == 0
+            && entry.metadata.is_file()
+        {
+            self.check_copied_link_read(name)?;
+        }
         let is_unstaged = target.location.get_name().is_none();
         let is_relevant = is_write && (is_unstaged || target.entry.is_some())
             || matches!(call, PathCall::Rename { .. })
@@ -151,8 +158,9 @@ impl Workspace {
         else {
             return None;
         };
-        let name = located.target.location.get_name().filter(|_| self.needs_import_copy(path))?;
-        let file = path.symlink_metadata().ok()?;
+        // A file that is renamed without a copy is separated once its working copy is evicted.
+        let file = path.symlink_metadata().ok().filter(|it| it.is_file() && it.nlink() > 1)?;
+        let name = located.target.location.get_name()?;
         let other_names = search_other_names(path, &file);
         Some(SplitLink { name: name.clone(), other_names, original_id: format_file_id(&file) })
     }

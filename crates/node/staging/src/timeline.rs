@@ -242,6 +242,9 @@ impl Timeline {
             }
         }
         self.workspace.add_held_files(clients, &mut usages)?;
+        if self.workspace.worker_index == 0 && !self.workspace.initialization.is_repeating {
+            self.workspace.check_unstaged_links()?;
+        }
         if self.resumed_epoch.is_some() {
             self.workspace.check_moved_files()?;
         }
