@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
-use respare_protocol::{Input, MountFault};
-use respare_publisher::directory::get_staging_path;
-use respare_publisher::error::{is_disk_full, is_outage_error};
+use respare_protocol::{Input, JobState, MountFault};
+use respare_publisher::directory::{OutputDirectory, get_staging_path};
+use respare_publisher::error::{OutputError, is_disk_full, is_outage_error};
 use respare_shard::run_in_background;
 use respare_types::{Epoch, JobId};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
@@ -23,6 +23,10 @@ const INTERVAL_FACTOR: u64 = 8;
 /// The failure timeouts for which a fault that has caused an error stays reported. The coordinator needs 3.
 const RETENTION_FACTOR: u32 = 5;
 const TEST_FILE_BYTES: usize = 1 << 20;
+/// The failure timeouts by which an epoch must be late for the probes to write a file too, and for which
+/// that write must then block. A client can lose a storage server, and still reach that of the metadata.
+const BLOCKED_WRITE_FACTOR: u32 = 10;
+const SMALL_FILE_BYTES: usize = 4096;
 
 /// No client can answer a change from its cache.
 fn touch_directory(directory: &Path) -> Result<(), Errno> {
@@ -32,11 +36,53 @@ fn touch_directory(directory: &Path) -> Result<(), Errno> {
 }
 
 /// `statvfs` does not show a quota. The bytes are random, since a file system can compress them.
-fn write_test_file(directory: &Path) -> io::Result<()> {
-    let mut bytes = vec![0_u8; TEST_FILE_BYTES];
+fn write_test_file(directory: &Path, byte_count: usize) -> io::Result<()> {
+    let mut bytes = vec![0_u8; byte_count];
     rand::fill(&mut bytes[..]);
     let mut file = tempfile::tempfile_in(directory)?;
     file.write_all(&bytes).and_then(|()| file.sync_data())
+}
+
+/// Returns the new path of the agent's working directory, if the staging directory has moved with it.
+fn find_new_launch_path(directory: &OutputDirectory) -> Option<PathBuf> {
+    // It fails for a directory that was unmounted.
+    let current = std::env::current_dir().ok()?;
+    let rest = directory.staging.strip_prefix(&directory.root).ok()?;
+    (current != directory.root && current.join(rest).is_dir()).then_some(current)
+}
+
+/// `error` is that of a change of the staging directory.
+fn describe_fault(directory: &OutputDirectory, error: Errno) -> MountFault {
+    match (error == Errno::NOENT).then(|| find_new_launch_path(directory)).flatten() {
+        Some(path) => MountFault::Failed {
+            error: format!(
+                "the launch directory was moved to {}; move it back to {}",
+                path.display(),
+                directory.root.display()
+            ),
+            is_transient: true,
+        },
+        None => MountFault::Failed {
+            error: error.to_string(),
+            is_transient: is_outage_error(&error.into()),
+        },
+    }
+}
+
+/// Returns a fault if this host has unmounted another file system to which the job writes.
+fn find_lost_mount(directory: &OutputDirectory) -> Option<MountFault> {
+    let find_error = || {
+        let stagings = directory.list_remote_stagings()?;
+        let staging = directory.find_unmounted_staging(&stagings)?;
+        Ok::<_, OutputError>(
+            staging.map(|path| format!("the file system of {} is not mounted", path.display())),
+        )
+    };
+    match find_error() {
+        Ok(error) => error.map(|error| MountFault::Failed { error, is_transient: false }),
+        // A seal or a publication reports an error itself.
+        Err(_) => None,
+    }
 }
 
 /// Returns this node's fault if the staging directory of `job` gives no answer within the timeout.
@@ -53,14 +99,20 @@ pub(crate) fn find_hung_mount(config: &AgentConfig, job: JobId) -> Option<String
 
 #[derive(Default)]
 struct ProbeState {
-    /// `None` unless a job runs on a shared file system.
-    directory: Option<PathBuf>,
+    /// The output directory and the job. `None` unless that runs on a shared file system.
+    target: Option<(PathBuf, JobId)>,
     /// Whether this node is a voter, or the job has an outage.
     is_urgent: bool,
     fault: Option<MountFault>,
+    has_lost_other_mount: bool,
     retained_until: Option<Instant>,
     /// The time of the last error, until a test write has found space.
     full_disk_suspected_at: Option<Instant>,
+    saved_epoch: Option<Epoch>,
+    /// When the epoch after `saved_epoch` should begin.
+    epoch_due_at: Option<Instant>,
+    /// The start of the test write that has yet to return.
+    write_started_at: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -82,31 +134,78 @@ impl MountProbe {
         self.state.lock().expect("no holder panics")
     }
 
-    pub fn set_target(&self, directory: Option<PathBuf>, is_urgent: bool) {
+    pub fn set_target(&self, target: Option<(PathBuf, JobId)>, is_urgent: bool) {
         let mut state = self.lock_state();
-        (state.directory, state.is_urgent) = (directory, is_urgent);
+        (state.target, state.is_urgent) = (target, is_urgent);
+    }
+
+    /// Call it with each new state of the job.
+    pub fn observe_epochs(&self, job: &JobState) {
+        let mut state = self.lock_state();
+        if std::mem::replace(&mut state.saved_epoch, job.get_saved_epoch()) != state.saved_epoch {
+            state.epoch_due_at = None;
+        }
+        let delay = match job.open.is_some() || job.recovery.is_some() || job.is_finished() {
+            true => Some(Duration::ZERO),
+            false => job.get_checkpoint_interval(Duration::ZERO),
+        };
+        let due_at = delay.and_then(|delay| Instant::now().checked_add(delay));
+        state.epoch_due_at = state.epoch_due_at.into_iter().chain(due_at).min();
+    }
+
+    fn has_write_timeout_passed(&self, start: Option<Instant>) -> bool {
+        start.is_some_and(|time| time.elapsed() >= BLOCKED_WRITE_FACTOR * self.failure_timeout)
+    }
+
+    /// Starts a test write if an epoch is late. All nodes do, so that the voters show a fault of the site.
+    fn start_write_test(&self) {
+        let mut state = self.lock_state();
+        if state.write_started_at.is_none()
+            && self.has_write_timeout_passed(state.epoch_due_at)
+            && let Some((path, job)) = state.target.clone()
+        {
+            state.write_started_at = Some(Instant::now());
+            drop(state);
+            let probe = self.clone();
+            run_in_background(move || {
+                // A seal or a publication reports an error itself.
+                let _ = write_test_file(&get_staging_path(&path, job), SMALL_FILE_BYTES);
+                probe.lock_state().write_started_at = None;
+            });
+        }
     }
 
     fn report_fault(&self, fault: Option<MountFault>) {
         let mut state = self.lock_state();
+        let is_write_blocked = self.has_write_timeout_passed(state.write_started_at);
+        let fault = fault.or(is_write_blocked.then_some(MountFault::Unresponsive));
         if state.fault != fault && state.retained_until.is_none_or(|time| time < Instant::now()) {
             state.fault.clone_from(&fault);
             self.inbox.deliver_input(Received::Input(Input::MountProbed(fault)));
         }
     }
 
-    /// Uses a thread that nobody joins, since the call can block for ever.
-    fn start_probe(&self, on_end: impl FnOnce() + Send + 'static) {
-        let Some(directory) = self.lock_state().directory.clone() else { return on_end() };
+    /// Uses a thread that nobody joins, since the call can block for ever. The job's other file systems are
+    /// tested only `after_error`, and while a fault lasts, because only workers need them.
+    fn start_probe(&self, after_error: bool, on_end: impl FnOnce() + Send + 'static) {
+        let Some((path, job)) = self.lock_state().target.clone() else { return on_end() };
         let probe = self.clone();
         run_in_background(move || {
-            probe.report_fault(match touch_directory(&directory) {
-                Ok(()) | Err(Errno::NOSPC | Errno::DQUOT) => probe.find_full_disk(&directory),
-                Err(error) => Some(MountFault::Failed {
-                    error: error.to_string(),
-                    is_transient: is_outage_error(&error.into()),
-                }),
-            });
+            let tests_all_mounts = after_error || probe.lock_state().has_lost_other_mount;
+            let staging = get_staging_path(&path, job);
+            let fault = match touch_directory(&staging) {
+                Ok(()) | Err(Errno::NOSPC | Errno::DQUOT) => {
+                    let fault = tests_all_mounts
+                        .then(|| find_lost_mount(&OutputDirectory::new(&path, job)))
+                        .flatten();
+                    if tests_all_mounts {
+                        probe.lock_state().has_lost_other_mount = fault.is_some();
+                    }
+                    fault.or_else(|| probe.find_full_disk(&staging))
+                }
+                Err(error) => Some(describe_fault(&OutputDirectory::new(&path, job), error)),
+            };
+            probe.report_fault(fault);
             on_end();
         });
     }
@@ -118,7 +217,9 @@ impl MountProbe {
 
     fn find_full_disk(&self, directory: &Path) -> Option<MountFault> {
         let suspected_at = self.lock_state().full_disk_suspected_at?;
-        let error = write_test_file(directory).err().filter(|error| is_disk_full(error.kind()));
+        let error = write_test_file(directory, TEST_FILE_BYTES)
+            .err()
+            .filter(|error| is_disk_full(error.kind()));
         self.lock_state()
             .full_disk_suspected_at
             .take_if(|time| error.is_none() && *time == suspected_at);
@@ -130,11 +231,36 @@ impl MountProbe {
     /// Call it before an error is reported that a lost mount can cause. It blocks for a limited time.
     pub fn probe_before_error(&self) {
         let (sender, end) = mpsc::channel::<()>();
-        self.start_probe(move || drop(sender));
+        self.start_probe(true, move || drop(sender));
         let _ = end.recv_timeout(self.failure_timeout / 2);
         let mut state = self.lock_state();
         if matches!(state.fault, Some(MountFault::Failed { .. })) {
             state.retained_until = Some(Instant::now() + RETENTION_FACTOR * self.failure_timeout);
+        }
+    }
+
+    /// Returns the first result of `work` that an outage cannot explain. The coordinator learns of the
+    /// outage from the probes, and decides whether to wait or to replace this node. It blocks.
+    pub fn repeat_during_outage<T>(&self, work: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        // An outage can end between an attempt and its probe.
+        let mut was_healthy = false;
+        loop {
+            let result = work();
+            if result.is_ok() || self.inbox.has_incarnation_ended() {
+                return result;
+            }
+            self.probe_before_error();
+            let is_healthy = matches!(
+                self.lock_state().fault,
+                None | Some(MountFault::Failed { is_transient: false, .. })
+            );
+            if is_healthy && was_healthy {
+                return result;
+            }
+            was_healthy = is_healthy;
+            if !is_healthy {
+                std::thread::sleep(self.failure_timeout / 2);
+            }
         }
     }
 
@@ -149,7 +275,7 @@ impl MountProbe {
 
     async fn wait_for_answer(&self) {
         let (sender, mut end) = oneshot::channel::<()>();
-        self.start_probe(move || drop(sender));
+        self.start_probe(false, move || drop(sender));
         if timeout(self.failure_timeout, &mut end).await.is_err() {
             self.report_fault(Some(MountFault::Unresponsive));
             let _ = end.await;
@@ -161,10 +287,11 @@ impl MountProbe {
             sleep(self.failure_timeout).await;
             let is_urgent = {
                 let state = self.lock_state();
-                state.is_urgent || state.fault.is_some()
+                state.is_urgent || state.fault.is_some() || state.write_started_at.is_some()
             };
             if is_urgent || tick.is_multiple_of(INTERVAL_FACTOR) {
                 self.wait_for_answer().await;
+                self.start_write_test();
             }
         }
     }

@@ -23,13 +23,14 @@ use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::file_layout::copy_default_layout;
 use crate::file_system::{check_operations, check_sharing};
 use crate::hidden_inputs::get_modification_time;
-use crate::liveness::{AGENT_EXIT_TIMEOUT, has_live_agents};
+use crate::liveness::{AGENT_EXIT_TIMEOUT, has_live_agents, may_be_suspended};
 use crate::nfs;
 use crate::order::FileTime;
 use crate::plans::PLANS_DIRECTORY;
 use crate::plans::list_plans;
 use crate::plans::unconfirmed::{commit_unconfirmed_epochs, list_unconfirmed_epochs};
-use crate::publisher::complete_publication;
+use crate::plans::unpublished::keep_unpublished_epochs;
+use crate::publisher::{complete_publication, has_pending_plans};
 use crate::publishing_lock::LOCK_DIRECTORY;
 use crate::remote::{list_linked_stagings, remove_remote_stagings};
 
@@ -133,6 +134,9 @@ fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
 ///
 /// After a failure, the staged logs and the files of the last generation move to
 /// `.respare/unpublished`. What an earlier job has left there becomes `unpublished-before-JOB`.
+///
+/// If an outage or a full disk stops that publication, it records the end, keeps the staging directory for
+/// the next command, and fails.
 pub fn mark_job_finished(path: &Path, job_id: JobId, outcome: &Outcome) -> Result<()> {
     let directory = OutputDirectory::new(path, job_id);
     retire_job(&directory, outcome, None).map(|()| remove_discarded_staging(&directory))
@@ -145,7 +149,16 @@ pub(crate) fn retire_job(
     outcome: &Outcome,
     end_time: Option<SystemTime>,
 ) -> Result<()> {
-    complete_publication(directory).unwrap_or_else(|error| tracing::warn!("{error}"));
+    if let Err(error) = secure_saved_epochs(directory, outcome) {
+        // Without the marker, the job counts as killed.
+        write_finished_marker(directory, outcome, end_time)
+            .unwrap_or_else(|error| tracing::debug!("{error}"));
+        return Err(OutputError::Other(format!(
+            "the files of the last saved epoch stay in {} until the next respare command in this \
+             directory can publish them: {error}",
+            directory.staging.display()
+        )));
+    }
     let mut results =
         (0..MAX_FINISH_ATTEMPT_COUNT).map(|_| retire_staging(directory, outcome, end_time));
     // A concurrent caller can remove what an attempt is using.
@@ -155,12 +168,33 @@ pub(crate) fn retire_job(
         .or_else(|error| results.find(Result::is_ok).unwrap_or(Err(error)))
 }
 
-fn retire_staging(
+/// Publishes the saved epochs, or else keeps their files. Fails if an outage prevents that, so that the
+/// staging directory has the only copy of them.
+fn secure_saved_epochs(directory: &OutputDirectory, outcome: &Outcome) -> Result<()> {
+    let tolerate_final_error = |result: Result<()>| match result {
+        Err(error)
+            if error.is_outage()
+                && !outcome.has_complete_output()
+                && has_pending_plans(directory).unwrap_or(true) =>
+        {
+            Err(error)
+        }
+        // Another caller can have retired the directory.
+        Err(_) if is_absent(&directory.staging) => Ok(()),
+        result => {
+            result.unwrap_or_else(|error| tracing::warn!("{error}"));
+            Ok(())
+        }
+    };
+    tolerate_final_error(complete_publication(directory))?;
+    tolerate_final_error(keep_unpublished_epochs(directory))
+}
+
+fn write_finished_marker(
     directory: &OutputDirectory,
     outcome: &Outcome,
     end_time: Option<SystemTime>,
 ) -> Result<()> {
-    let (path, job_id) = (&directory.state_root, directory.job_id);
     let content = match outcome {
         Outcome::Succeeded => SUCCEEDED_MARKER.to_owned(),
         Outcome::Exited { exit_status, reason } => {
@@ -181,7 +215,16 @@ fn retire_staging(
     });
     let result = result
         .and_then(|()| nfs::use_current_entry(&marker, || fs::rename(&marker, &finished_path)));
-    result.tolerate(ErrorKind::NotFound).context("write", &finished_path)?;
+    result.tolerate(ErrorKind::NotFound).map(drop).context("write", &finished_path)
+}
+
+fn retire_staging(
+    directory: &OutputDirectory,
+    outcome: &Outcome,
+    end_time: Option<SystemTime>,
+) -> Result<()> {
+    let (path, job_id) = (&directory.state_root, directory.job_id);
+    write_finished_marker(directory, outcome, end_time)?;
     // Another user's directory can be renamed only within its parent.
     let kept_output = directory.get_hidden_path(format!("{UNPUBLISHED_DIRECTORY}-before-{job_id}"));
     if find_metadata(&directory.staging)?.is_some() {
@@ -242,19 +285,28 @@ pub fn complete_last_publication(path: &Path) -> Result<()> {
         {
             return Ok(());
         }
-        if !directory.list_remote_stagings()?.is_empty() {
-            directory.check_original()?;
+        // Its hosts may only be cut off, and then roll back to the saved epoch.
+        if !may_be_suspended(path, job_id)? {
+            commit_unconfirmed_epochs(&directory)?;
         }
-        commit_unconfirmed_epochs(&directory)?;
         complete_publication(&directory)
     };
     // A job that ends meanwhile removes its directory.
     complete().or_else(|error| if is_absent(&directory.staging) { Ok(()) } else { Err(error) })
 }
 
-/// Returns whether [`mark_job_finished`] has work left to do for `job_id`.
+/// Returns whether [`mark_job_finished`] has work left to do for `job_id`, other than what it has left to the
+/// next command.
 pub fn has_staged_output(path: &Path, job_id: JobId) -> bool {
-    list_staging_paths(&OutputDirectory::new(path, job_id)).iter().any(|path| !is_absent(path))
+    let directory = OutputDirectory::new(path, job_id);
+    let is_deferred =
+        || has_job_ended(path, job_id) && has_pending_plans(&directory).unwrap_or(false);
+    !is_retired(&directory) && !is_deferred()
+}
+
+/// Returns whether the staging directory is known to be gone, under all of its names.
+pub(crate) fn is_retired(directory: &OutputDirectory) -> bool {
+    list_staging_paths(directory).iter().all(|path| is_absent(path))
 }
 
 /// Returns the successive paths of the staging directory.
@@ -296,15 +348,18 @@ pub fn get_staged_logs_path(path: &Path, job_id: JobId) -> PathBuf {
     OutputDirectory::new(path, job_id).get_staged_logs_path()
 }
 
+/// Creates the private directory `path`, but not its parent.
+pub(crate) fn create_log_directory(path: &Path) -> io::Result<()> {
+    let result = fs::DirBuilder::new().mode(OWNER_PERMISSIONS).create(path);
+    result.tolerate(ErrorKind::AlreadyExists).map(drop)
+}
+
 /// Saves the unpublished stdout of a worker that stops. The job may continue without that worker,
 /// so the log stays in the staging directory until the job has failed.
 pub fn save_unpublished_log(directory: &OutputDirectory, name: &str, bytes: &[u8]) -> Result<()> {
     let write_log = |parent: &Path| {
         nfs::refresh_entry(&directory.staging)?;
-        fs::DirBuilder::new()
-            .mode(OWNER_PERMISSIONS)
-            .create(parent)
-            .tolerate(ErrorKind::AlreadyExists)?;
+        create_log_directory(parent)?;
         fs::write(parent.join(name), bytes)
     };
     let staged = directory.get_staged_logs_path();
@@ -391,10 +446,21 @@ fn read_claims(path: &Path) -> Result<Vec<Claim>> {
 
 fn check_last_claim(path: &Path, claim: Option<&Claim>, allow_continuation: bool) -> Result<()> {
     let Some(&Claim { job_id, .. }) = claim else { return Ok(()) };
-    let finished_path = OutputDirectory::new(path, job_id).get_finished_path();
-    match find_metadata(&finished_path)? {
-        None => Err(OutputError::UnfinishedJob { path: path.into(), job_id, allow_continuation }),
-        Some(_) if allow_continuation => Ok(()),
-        Some(_) => Err(OutputError::FinishedJob { path: path.into(), job_id }),
+    let directory = OutputDirectory::new(path, job_id);
+    // Only the publication of the last claim is ever completed.
+    let has_ended = find_metadata(&directory.get_finished_path())?.is_some()
+        && !(allow_continuation && has_deferred_publication(&directory)?);
+    match has_ended {
+        false => Err(OutputError::UnfinishedJob { path: path.into(), job_id, allow_continuation }),
+        true if allow_continuation => Ok(()),
+        true => Err(OutputError::FinishedJob { path: path.into(), job_id }),
+    }
+}
+
+/// Call it for a job that has ended. Its staging directory can be another user's, or be retired meanwhile.
+fn has_deferred_publication(directory: &OutputDirectory) -> Result<bool> {
+    match has_pending_plans(directory) {
+        Err(error) if !error.is_outage() || is_absent(&directory.staging) => Ok(false),
+        result => result.map(|is_pending| is_pending && !is_absent(&directory.staging)),
     }
 }

@@ -132,6 +132,7 @@ impl<'a> ChangeWriter<'a> {
             if index >= progress.start_index {
                 let mount = self.begin_step(&mut progress, index, &path, false)?;
                 match step {
+                    _ if self.is_skipped_append(change) => {}
                     order::Step::Apply(_) if is_in_tree => self.complete_tree_entry(change)?,
                     order::Step::Apply(_) => {
                         self.apply_change(change).and_then(|()| self.publish_holes(change))?
@@ -296,7 +297,7 @@ impl<'a> ChangeWriter<'a> {
                 }
             }
             self.is_own_entry = !is_only_step;
-            if foreign_names.contains(name) {
+            if foreign_names.contains(name) || self.is_skipped_append(step.change) {
                 continue;
             }
             let is_whole =

@@ -1,5 +1,7 @@
 //! The output thread: drains stdout, answers the ranks' requests and executes commands.
 
+mod call_errors;
+
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::io;
@@ -27,6 +29,7 @@ use respare_types::ranks::{GenerationPlan, RankFailureKind};
 use respare_types::{Epoch, Generation, Rank};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
+use self::call_errors::{is_program_error, should_repeat_call};
 use crate::append_log::{AppendLogs, Opener, is_append_open};
 use crate::background::{Background, PublishResult};
 use crate::client::{Client, list_written_names};
@@ -107,6 +110,8 @@ pub struct Server {
     /// Set while a call waits for a lock.
     lock_retry_delay: Option<Duration>,
     deferred_seal: Option<DeferredSeal>,
+    /// The staging directories on other file systems, as of the last seal or rollback.
+    remote_stagings: Vec<PathBuf>,
     has_failed: bool,
     /// Whether a round of `timeline` has failed.
     has_round_failed: bool,
@@ -142,6 +147,7 @@ impl Server {
             calls: Vec::new(),
             lock_retry_delay: None,
             deferred_seal: None,
+            remote_stagings: Vec::new(),
             has_failed: false,
             has_round_failed: false,
         })
@@ -200,18 +206,19 @@ impl Server {
     }
 
     fn report_round_failure(&mut self, result: Result<()>) {
-        let Some((error, timeline)) = result.err().zip(self.timeline.as_ref()) else { return };
+        let Err(error) = result else { return };
+        let kind = match error.may_be_transient() {
+            true if error.is_outage() => RankFailureKind::OutputFailed,
+            true => RankFailureKind::Crashed,
+            false => RankFailureKind::Errored,
+        };
+        self.fail_round(error.to_string(), kind);
+    }
+
+    fn fail_round(&mut self, message: String, kind: RankFailureKind) {
+        let Some(Timeline { generation, .. }) = self.timeline else { return };
         self.has_round_failed = true;
-        let (generation, message) = (timeline.generation, error.to_string());
-        (self.on_event)(OutputEvent::RoundFailed {
-            generation,
-            message,
-            kind: match error.may_be_transient() {
-                true if error.is_outage() => RankFailureKind::OutputFailed,
-                true => RankFailureKind::Crashed,
-                false => RankFailureKind::Errored,
-            },
-        });
+        (self.on_event)(OutputEvent::RoundFailed { generation, message, kind });
     }
 
     fn wait_for_input(&mut self) -> Result<()> {
@@ -255,8 +262,12 @@ impl Server {
             Command::Discard { epoch } => seal.epoch <= epoch,
             _ => matches!(command, Command::Seal { .. } | Command::StartGeneration { .. }),
         });
-        if matches!(command, Command::Seal { is_final: false, .. }) && self.check_mount().is_err() {
-            return Ok(());
+        if matches!(command, Command::Seal { .. }) {
+            self.remote_stagings = self.directory.list_remote_stagings()?;
+            match self.check_mount() {
+                Err(OutputError::Locked) => return Ok(()),
+                result => result?,
+            }
         }
         match (command, &mut self.timeline) {
             (Command::StartGeneration { plan, ranks }, old_timeline) => {
@@ -279,6 +290,7 @@ impl Server {
                 let timeline = self.timeline.insert(Timeline::new(&plan, ranks, workspace));
                 self.has_round_failed = false;
                 self.new_names = NewNames::default();
+                self.remote_stagings = self.directory.list_remote_stagings()?;
                 let sender = self.sender.clone();
                 self.other_jobs = OtherJobs::start(&timeline.workspace, move || {
                     sender.send(Command::RequestEpoch)
@@ -453,8 +465,10 @@ impl Server {
             .iter_mut()
             .for_each(|timeline| timeline.workspace.histories.current_stamp = None);
         for call in std::mem::take(&mut self.calls) {
-            let result = self.serve_call(&call);
-            self.timeline.iter_mut().for_each(|it| it.workspace.initialization.select_view(None));
+            let mut result = self.attempt_call(&call);
+            if should_repeat_call(&call.request.operation, &result) {
+                result = self.attempt_call(&call);
+            }
             let (errno, error) = match result {
                 Ok(()) => continue,
                 Err(error @ (OutputError::Frozen | OutputError::Locked)) => {
@@ -474,24 +488,38 @@ impl Server {
                 ),
                 Err(error) => (libc::EIO, error),
             };
-            // A plain run gets `ESTALE` too if another host removes the file during the call.
-            let may_be_removal = errno == libc::ESTALE
-                && !matches!(
-                    call.request.operation,
-                    Operation::Path(PathCall::ReportFailedWrite { .. })
-                );
-            let is_fatal = error.is_outage() && !may_be_removal
-                || !matches!(error, OutputError::Refused { .. } | OutputError::Io { .. });
             // For a forwarded call, the program itself reports an ordinary `errno`.
             let is_ordinary = matches!(
                 (&call.request.operation, &error),
                 (Operation::Path(_), OutputError::Io { .. })
             );
             let message = if is_ordinary { String::new() } else { error.to_string() };
-            if is_fatal {
-                self.report_failure(Err(error));
-            }
+            self.report_call_error(&call, error);
             call.reply(&Reply::Error { errno: errno as u32, message }, &[]);
+        }
+    }
+
+    fn attempt_call(&mut self, call: &Call) -> Result<()> {
+        let result = self.serve_call(call);
+        self.timeline.iter_mut().for_each(|it| it.workspace.initialization.select_view(None));
+        result
+    }
+
+    /// Ends the generation or the job, unless `error` is only the program's business.
+    fn report_call_error(&mut self, call: &Call, error: OutputError) {
+        let rank = self.ranks_by_client_id.get(&call.request.client_id);
+        let generation = rank.and_then(|rank| self.clients.get(rank)).map(Client::get_generation);
+        let is_current = generation == self.timeline.as_ref().map(|it| it.generation);
+        match &error {
+            OutputError::Refused { .. } => {}
+            OutputError::Io { cause, .. }
+                if is_program_error(&call.request.operation, cause, &self.directory.staging)
+                    // The directory of an earlier generation is being removed.
+                    || !is_current && cause.kind() == io::ErrorKind::StaleNetworkFileHandle => {}
+            OutputError::Io { .. } if !error.is_outage() => {
+                self.fail_round(error.to_string(), RankFailureKind::Crashed)
+            }
+            _ => self.report_failure(Err(error)),
         }
     }
 
@@ -499,23 +527,18 @@ impl Server {
     /// can have failed already, so the generation ends.
     fn check_mount(&mut self) -> Result<()> {
         let is_shared = self.timeline.as_ref().is_some_and(|it| it.workspace.is_shared_file_system);
-        if !(is_shared && crate::path_status::is_absent(&self.directory.staging)
-            || self.launch_directory.is_some() && is_working_directory_detached())
+        let message = if is_shared && crate::path_status::is_absent(&self.directory.staging)
+            || self.launch_directory.is_some() && is_working_directory_detached()
         {
+            let path = self.directory.staging.display();
+            format!("{path} is missing, or the launch directory was unmounted")
+        } else if let Some(path) = self.directory.find_unmounted_staging(&self.remote_stagings)? {
+            format!("the file system of {} was unmounted", path.display())
+        } else {
             return Ok(());
-        }
-        if let Some(timeline) = &self.timeline
-            && !std::mem::replace(&mut self.has_round_failed, true)
-        {
-            let message = format!(
-                "{} is missing, or the launch directory was unmounted",
-                self.directory.staging.display()
-            );
-            (self.on_event)(OutputEvent::RoundFailed {
-                generation: timeline.generation,
-                message,
-                kind: RankFailureKind::Crashed,
-            });
+        };
+        if !self.has_round_failed {
+            self.fail_round(message, RankFailureKind::Crashed);
         }
         Err(OutputError::Locked)
     }
@@ -706,9 +729,10 @@ impl Server {
             Operation::Path(PathCall::ReportFailedWrite { .. }) if !is_current => Reply::Unchanged,
             Operation::Path(PathCall::ReportFailedWrite { path, errno }) => {
                 let file = parse_path(&path.path, None, true);
+                let action = if file.is_some() { "write" } else { "access" };
                 let path = file.map_or(OsStr::from_bytes(&path.path).into(), |file| file.name);
                 let cause = io::Error::from_raw_os_error(*errno as i32);
-                return Err(OutputError::Io { action: "write", path, cause });
+                return Err(OutputError::Io { action, path, cause });
             }
             Operation::Path(PathCall::RefreshCopy { path }) => {
                 let name = parse_path(&path.path, None, false)
@@ -812,6 +836,11 @@ impl Server {
                         .record_call(path_call, located, &self.unstaged_directories)
                         .map_err(refuse_old_lock)?;
                 }
+                crate::temporary_use::record_temporary_use(
+                    &workspace.directory,
+                    path_call,
+                    &located,
+                )?;
                 self.code_files.forget_changed_files(path_call, &located);
                 let verify_directory = workspace.save_originals(path_call, &located)?;
                 if let Location::Unstaged(path, _) = &located.target.location

@@ -4,6 +4,7 @@ mod append_log;
 pub(crate) mod appends;
 mod log;
 mod order;
+mod short_writes;
 mod unrecorded;
 
 use core::ffi::{c_int, c_long, c_ulong};
@@ -12,7 +13,7 @@ use core::slice;
 
 use libc::{FALLOC_FL_KEEP_SIZE, iovec, off_t};
 use respare_interpose::{
-    SavedErrno, declare_next, export, get_errno, interpose, interpose_lazily, set_errno,
+    Errno, SavedErrno, declare_next, export, get_errno, interpose, interpose_lazily, set_errno,
 };
 
 use self::appends::{Append, invalidate_append_log};
@@ -20,7 +21,8 @@ use self::log::{ActiveWrite, count_written_bytes, log_range};
 pub(crate) use self::log::{announce_write_log, disable_write_log, note_unlogged_writes};
 use self::order::report_write;
 use crate::call_state::get_thread_state;
-use crate::failures::{check_failed_change, check_short_write};
+use crate::deferred_errors::check_write_during_exit;
+use crate::failures::{check_failed_change, check_preallocation};
 use crate::kernel::{self, Arguments};
 use crate::streams::{Stream, replace_stream_function};
 use crate::system_calls::{Caller, IO_URING_SETUP_NUMBER, call_for, syscall};
@@ -70,6 +72,22 @@ fn log_write(
     parts: Option<&[iovec]>,
     write: &dyn Fn() -> isize,
 ) -> isize {
+    match log_write_attempt(descriptor, offset, parts, write) {
+        (count, true) => {
+            let parts = parts.unwrap_or_default();
+            short_writes::complete_write(descriptor, offset, parts, count as usize) as isize
+        }
+        (result, false) => result,
+    }
+}
+
+/// Returns the result of `write`, and whether that has left bytes of a file unwritten without an error.
+fn log_write_attempt(
+    descriptor: c_int,
+    offset: off_t,
+    parts: Option<&[iovec]>,
+    write: &dyn Fn() -> isize,
+) -> (isize, bool) {
     let active_write = ActiveWrite::begin();
     let start = if offset == NO_OFFSET { read_offset(descriptor) } else { offset };
     let is_seekable = start >= 0;
@@ -103,13 +121,11 @@ fn log_write(
     if write_errno != 0 {
         set_errno(write_errno);
         check_failed_change(descriptor);
-        return result;
+        return (result, false);
     }
-    if (result as u64) < size {
-        check_short_write(descriptor);
-    }
+    check_write_during_exit(descriptor);
     set_errno(previous_errno);
-    result
+    (result, (result as u64) < size)
 }
 
 fn log_single_write(
@@ -139,9 +155,8 @@ fn log_change<T: Default + PartialOrd>(
     if result < T::default() {
         if start.is_some() {
             check_failed_change(descriptor);
-        } else if get_errno() == libc::ENOSPC {
-            // A preallocation can ask for more than a disk that is not full has.
-            check_short_write(descriptor);
+        } else {
+            check_preallocation(descriptor, Errno::get_last());
         }
     }
     result
