@@ -18,9 +18,13 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Compare the members' content at each seal and at each open for reading, and skip that only by
-the `ChangeTime` of both files.
+The job stops. A seal compares each changed member with its group, whatever its length and time. The copies stay, since
+[real links fill the disk](bug-own-hard-link-misses-later-write.md).
+
+## Cost
+
+Counted: one comparison per link and change, so a linked restart is read once more.
 
 ## Test
 
-None yet.
+Case `copied-link-misses-rewrite-with-restored-time`.

@@ -19,8 +19,16 @@ removal.
 
 ## Fix
 
-Open. The finder proposes: If the removed member is open for writing, rename its working copy over a surviving member's.
+When the program removes a member of a group that it can still write, `transfer_open_copy` renames that working copy
+over a surviving member's, so the descriptor writes to that name. A writer on another host of a network file system is
+not seen, and neither name is changed if both have writers. The copies stay, since [real links fill the
+disk](bug-own-hard-link-misses-later-write.md).
+
+## Cost
+
+Counted: one listing of the caller's descriptors per removal of a member, and one copy if the survivor is already
+evicted.
 
 ## Test
 
-Case `copied-link-misses-write-through-removed-name`, which is expected to fail.
+Case `copied-link-misses-write-through-removed-name`, which no longer accepts a stop.

@@ -18,9 +18,14 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Compare the members' content at each seal and at each open for reading, and skip that only by
-the `ChangeTime` of both files.
+The job stops. A seal compares a changed member with its whole group, and worker 0 compares the group whenever the
+length or the time of an unstaged member has changed. The copies stay, since [real links fill the
+disk](bug-own-hard-link-misses-later-write.md).
+
+## Cost
+
+Counted: one comparison per link and change, and one listing per seal on worker 0.
 
 ## Test
 
-Case `copied-link-misses-write-through-temporary-name`, which is expected to fail.
+Case `copied-link-misses-write-through-temporary-name`.

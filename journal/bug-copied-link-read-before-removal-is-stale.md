@@ -19,9 +19,13 @@ other.
 
 ## Fix
 
-Open. The finder proposes: Compare the members' content at each seal and at each open for reading, and skip that only by
-the `ChangeTime` of both files.
+The job stops. An open for reading of an unwritten member compares the written ones with it. The copies stay, since
+[real links fill the disk](bug-own-hard-link-misses-later-write.md).
+
+## Cost
+
+Counted: one lookup per open for reading of a staged file.
 
 ## Test
 
-Case `copied-link-read-before-removal-is-stale`, which is expected to fail.
+Case `copied-link-read-before-removal-is-stale`.

@@ -20,9 +20,13 @@ inode numbers of both names after `link`.
 
 ## Fix
 
-Open. The finder proposes: Give a copied link the identity of its source, or publish it as a real link. `cp -al`
-followed by `test -ef` meets the same difference.
+A copied link gets the identity of its source. The source keeps its number when the publisher reserves that for the
+link, since `derive_identity` recognizes it by its member marker.
+
+## Cost
+
+Counted: one marker per link, and one lookup per inspection of a file that the job has not changed.
 
 ## Test
 
-Case `local-git-clone-fails`, which is expected to fail.
+Case `local-git-clone-fails`.

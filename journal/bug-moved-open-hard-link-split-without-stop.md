@@ -21,8 +21,13 @@ separates the names later.
 
 ## Fix
 
-Open. The finder proposes: Register the names as one group at every such rename.
+`find_split_link` registers the other names at every such rename, also if the file is moved without a copy. The job then
+stops at an open for writing.
+
+## Cost
+
+An open for writing in the epoch of the move, which reached both names, now stops the job too.
 
 ## Test
 
-Case `moved-open-hard-link-split-without-stop`, which is expected to fail.
+Case `moved-open-hard-link-split-without-stop`.

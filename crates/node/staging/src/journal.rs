@@ -50,6 +50,8 @@ pub struct JournalWriter {
     /// For `vanished_copies`: the names whose working copies have changes, and one whose copy is missing.
     pub unsealed_names: HashSet<OutputName>,
     pub vanished_name: Option<OutputName>,
+    /// A name whose moved or emptied content a call has used, and whether a process held it at the last seal.
+    pub outdated_name: OnceLock<(OutputName, bool)>,
     /// For `nfs_holders`: whether a working copy was renamed since this worker last listed the open files.
     pub has_new_renames: bool,
     pub is_staging_shareable: OnceLock<bool>,

@@ -1,4 +1,4 @@
-//! Restores a descriptor or a mapping of an output that another process has moved or removed.
+//! Restores a descriptor or a mapping of an output that another process has moved, removed or replaced.
 //!
 //! An image refers to such a file by the path of its working copy, which a new generation would make from the
 //! published file. The restore gets a nameless copy of the earlier generation's working copy instead. No write
@@ -48,29 +48,42 @@ impl Workspace {
     /// Copies the held files of `record`, that of the resumed epoch, which have lost their names. Call it before
     /// the round after which earlier generations are removed.
     pub fn copy_moved_files(&self, record: &OutputRecord) -> Result<()> {
+        if record.held_names.is_empty() {
+            return Ok(());
+        }
+        let generations = list_generations(&self.directory.staging)?.into_iter();
+        let workspaces = Vec::from_iter(
+            generations
+                .filter(|(generation, path)| *generation >= record.generation && *path != self.root)
+                .map(|(generation, _)| self.derive(generation)),
+        );
         for name in &record.held_names {
             let marker = self.get_moved_marker_path(name, record.generation.0);
-            if self.find_lower(name)?.is_none() && read_marker(&marker)?.is_none() {
-                self.copy_moved_file(name, record.generation.0, &marker)?;
+            // A repeated initialization opens its files again, and has its own rules for a replaced one.
+            if read_marker(&marker)?.is_none()
+                && !(self.initialization.is_repeating && self.find_lower(name)?.is_some())
+            {
+                self.copy_moved_file(name, &workspaces, &marker)?;
             }
         }
         Ok(())
     }
 
-    /// Creates `marker` if `first_generation`, which has saved the resumed epoch, or a later one has a working
-    /// copy of `name` with the content of that epoch.
+    /// Creates `marker` if `name` no longer has the file of its working copies in `workspaces`, the generation that
+    /// has saved the resumed epoch and later ones. Fails if the program has written to that file since the epoch.
     fn copy_moved_file(
         &self,
         name: &OutputName,
-        first_generation: u64,
+        workspaces: &[Workspace],
         marker: &Path,
     ) -> Result<()> {
-        for (generation, _) in list_generations(&self.directory.staging)? {
-            let workspace = self.derive(generation);
-            let source = workspace.find_unchanged_copy(name)?;
-            let Some(source) = source.filter(|_| generation.0 >= first_generation) else {
+        let mut is_written = false;
+        for workspace in workspaces {
+            if !workspace.has_lost_name(name)? {
                 continue;
-            };
+            }
+            is_written = true;
+            let Some(source) = workspace.find_unchanged_copy(name)? else { continue };
             let (_, path) = generate_sealed_name(self, &source.path)?;
             self.directory.create_staging_parents(&path)?;
             let copy = copy_file(&source.path, &path).and_then(|file| {
@@ -87,7 +100,10 @@ impl Workspace {
             self.create_marker(&path.with_extension(REVISION_EXTENSION), value)?;
             return self.create_marker(marker, path);
         }
-        Ok(())
+        match is_written && !self.initialization.is_repeating {
+            true => Err(self.report_write_to_moved_file(name)),
+            false => Ok(()),
+        }
     }
 
     /// Fails if a rank has written to a copy from [`Self::find_moved_file`].
@@ -106,7 +122,7 @@ impl Workspace {
     }
 
     pub fn report_write_to_moved_file(&self, name: &OutputName) -> OutputError {
-        let reason = "it was moved, removed or emptied while a rank held it open, and the program has \
+        let reason = "it was moved, removed, replaced or emptied while a rank held it open, and the program has \
                       written to it since; do that only while the program has it closed";
         report_damage(&self.directory.get_published_path(name), reason)
     }

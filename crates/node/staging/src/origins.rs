@@ -345,6 +345,25 @@ impl Workspace {
         }
     }
 
+    /// Returns whether another process has taken `name` from the file of which this generation has a working copy.
+    /// Fails if that cannot be told from an edit in place.
+    pub fn has_lost_name(&self, name: &OutputName) -> Result<bool> {
+        let edit = self.find_edit(name)?.filter(|edit| edit.origin.revision.is_some());
+        match edit {
+            None => Ok(false),
+            Some(Edit { original: None, .. }) => Ok(true),
+            Some(Edit { origin, original: Some(original) }) if !origin.is_superseded => {
+                Ok(!origin.is_same_file(&original))
+            }
+            Some(Edit { original: Some(original), .. }) => match self.find_staged(name)? {
+                Some(copy) if !self.has_same_content(name, &copy, &original)? => {
+                    Err(refuse_held_file(name))
+                }
+                _ => Ok(false),
+            },
+        }
+    }
+
     /// Returns the working copy of `name` if it is as it was made or sealed, and that state is published.
     pub fn find_unchanged_copy(&self, name: &OutputName) -> Result<Option<Entry>> {
         let origin = self.read_origin(name)?.unwrap_or_default();
@@ -465,6 +484,14 @@ impl Workspace {
         let are_both_empty = is_original_empty && copy.metadata.len() == 0;
         // Only other processes change a sealed copy, through its published name.
         if !is_current && !origin.matches(&copy) && !self.is_sealed_copy(name, &copy)? {
+            let has_lost_base = origin.revision.is_some_and(|base| {
+                original.is_none() || is_original_empty && base.length > 0 && !are_both_empty
+            });
+            // A copy that the program has rewritten has none of that content.
+            if is_read && has_lost_base && self.read_text_marker(name, DISCARDED_SUFFIX)?.is_none()
+            {
+                self.record_outdated_use(name)?;
+            }
             let is_read = is_read && !is_original_empty;
             // The program could write what it reads now to a new version, which would lack the edit.
             return match original.filter(|original| is_read && original.layer == Layer::Published) {

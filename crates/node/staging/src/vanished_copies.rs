@@ -52,18 +52,33 @@ impl Workspace {
         if !(has_lost_base()? && self.is_origin_published(name)? && has_lost_base()?) {
             return Ok(());
         }
+        Err(self.report_lost_base(name, was_held))
+    }
+
+    /// Fails the next seal. Call it if a call reads or renames the changed working copy of `name`, whose published
+    /// file is gone or empty: the seal may no longer find a change of that name.
+    pub fn record_outdated_use(&self, name: &OutputName) -> Result<()> {
+        let was_held = self.has_held_flag(name)?;
+        self.journal_writer.outdated_name.get_or_init(|| (name.clone(), was_held));
+        Ok(())
+    }
+
+    fn report_lost_base(&self, name: &OutputName, was_held: bool) -> OutputError {
         // A rollback would restore that descriptor, and repeat the write.
         if was_held {
-            return Err(self.report_write_to_moved_file(name));
+            return self.report_write_to_moved_file(name);
         }
-        Err(OutputError::Outdated(format!(
+        OutputError::Outdated(format!(
             "another process has moved, removed or emptied {}, which has unpublished changes",
             self.directory.get_published_path(name).display()
-        )))
+        ))
     }
 
     /// Tells the owners of `usages` which names must have a working copy or a whiteout.
     pub fn mark_unsealed_copies(&self, usages: &mut Usages) -> Result<()> {
+        if let Some((name, was_held)) = self.journal_writer.outdated_name.get() {
+            return Err(self.report_lost_base(name, *was_held));
+        }
         for (name, usage) in usages {
             usage.has_unsealed_copy = self.journal_writer.unsealed_names.contains(name);
         }
