@@ -22,6 +22,15 @@ ERROR_NUMBERS = {"EIO": 5, "ESTALE": 116, "EDQUOT": 122, "EMFILE": 24}
 ALLOCATING_OPERATIONS = {"create", "write", "mkdir", "symlink"}
 PROGRAM_THREADS = {"sh", "mkdir", "ln", "cp", "mv", "chmod", "truncate", "rm", "rmdir", "ls"}
 AGENT_THREAD = "output"
+# A sample of the trace would change with each build.
+FIXED_FAULTS = [
+    {"FAULT_PATTERN": pattern, "FAULT_ERRNO": str(ERROR_NUMBERS[error]), "DEFER_WRITE_ERRORS": "1"}
+    for pattern, error in [
+        ("^sh create .*/files/new$", "EDQUOT"), ("^sh write .*/files/history$", "EIO"), ("^cp write .*/copy$", "EIO"),
+        ("^chmod chmod .*/moved$", "EIO"), ("^truncate truncate .*/shortened$", "EIO"), ("^ln symlink .*/link$", "ESTALE"),
+        ("^output access /history$", "EIO"), ("^output open /history$", "EMFILE"), ("^output rename .*/files/moved$", "ESTALE"),
+    ]
+]
 
 respare, work_directory, model = sys.argv[1], pathlib.Path(sys.argv[2]), sys.argv[3]
 
@@ -99,7 +108,8 @@ if os.environ.get("CONTROL"):
     sys.exit(0)
 generator = random.Random(os.environ.get("FAULT_SEED", "0"))
 faults = [fault for fault in list_faults(operations, generator) if re.search(os.environ.get("FAULT_FILTER", ""), fault["FAULT_PATTERN"])]
-sample = generator.sample(faults, min(len(faults), int(os.environ.get("FAULT_SAMPLE_COUNT", "12"))))
+sample_count = os.environ.get("FAULT_SAMPLE_COUNT")
+sample = generator.sample(faults, min(len(faults), int(sample_count))) if sample_count else FIXED_FAULTS
 with concurrent.futures.ThreadPoolExecutor(int(os.environ.get("FAULT_JOB_COUNT", "4"))) as pool:
     results = list(pool.map(check_fault, range(len(sample)), sample))
 injected_count = sum(is_injected for _, is_injected in results)
