@@ -25,4 +25,5 @@ child-of-killed-agent-writes-without-lease has the same exit from that loop.
 
 ## Test
 
-None yet.
+Case `descriptor-limit-disables-write-lease`, which is expected to fail. Its loop has no MPI call: with a collective in each step, the
+rank waited there, and the bug did not show.

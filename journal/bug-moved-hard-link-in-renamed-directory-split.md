@@ -24,4 +24,4 @@ Open. The finder proposes: Follow the identity instead of the name, as copied_li
 
 ## Test
 
-None yet.
+Case `moved-hard-link-in-renamed-directory-split`, which is expected to fail.

@@ -30,4 +30,5 @@ Such a job stops instead of finishing with a wrong second name, also where a tru
 
 ## Test
 
-Case `rollback-splits-large-temporary-hard-link`.
+Case `rollback-splits-large-temporary-hard-link`, which accepts the stop. The stop is a stopgap, and remains open as
+[bug-rollback-of-large-temporary-hard-link-ends-job.md](bug-rollback-of-large-temporary-hard-link-ends-job.md).

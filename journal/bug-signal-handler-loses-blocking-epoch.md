@@ -28,4 +28,5 @@ window.
 
 ## Test
 
-None yet.
+Case `signal-handler-loses-blocking-epoch`, which is expected to fail. A firewall quota holds the encoding until both ranks
+have the signal.
