@@ -11,7 +11,7 @@ use core::{mem, ptr};
 use libc::{IPC_CREAT, IPC_EXCL, IPC_RMID, O_CREAT, O_EXCL, key_t, mode_t, pid_t, shmid_ds};
 use respare_interpose::{
     ByteString, Errno, PathBuffer, SavedErrno, TextBuffer, declare_next, export, get_errno,
-    get_variable, interpose_lazily,
+    get_variable, interpose,
 };
 
 // These names are shared with `cleanup.rs`.
@@ -226,7 +226,7 @@ export! {
     fn shmget(key: key_t, size: usize, flags: c_int) -> c_int = open_system_v_segment(key, size, flags);
 }
 
-interpose_lazily! {
+interpose! {
     fn shm_open(name: *const c_char, flags: c_int, mode: mode_t) -> c_int =
         |next| open_segment(CStr::from_ptr(name), flags, |flags| next(name, flags, mode));
 

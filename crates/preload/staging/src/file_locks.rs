@@ -49,10 +49,6 @@ declare_next! {
 }
 
 /// A signal handler may be the first to lock, and must not call `dlsym`.
-pub(crate) fn resolve_functions() {
-    NEXT_FCNTL.get_function();
-}
-
 fn create_lock(lock_type: c_int, origin: c_int, start: off_t, length: off_t) -> libc::flock {
     libc::flock {
         l_type: lock_type as _,

@@ -9,7 +9,7 @@ use core::sync::atomic::{AtomicBool, AtomicU64};
 
 use respare_interpose::{
     ByteString, Errno, LinkMap, PathBuffer, SavedErrno, StringTag, borrow_text, declare_next,
-    export, get_variable, interpose_lazily,
+    export, get_variable, interpose,
 };
 
 use crate::agent::{CallKind, Message, forward_call};
@@ -338,7 +338,7 @@ export! {
     fn __asan_default_options() -> Text = c"verify_asan_link_order=0".as_ptr();
 }
 
-interpose_lazily! {
+interpose! {
     fn dlclose(handle: Opaque) -> c_int = |next| {
         check_dependencies();
         next(handle)

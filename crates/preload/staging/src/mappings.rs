@@ -32,12 +32,6 @@ declare_next! {
     static NEXT_EXIT = fn _exit(c_int);
 }
 
-pub(crate) fn resolve_functions() {
-    NEXT_MMAP.get_function();
-    NEXT_MUNMAP.get_function();
-    NEXT_EXIT.get_function();
-}
-
 fn record_read_only_mapping(range: Range<usize>) {
     RANGE_COUNT.fetch_add(1, SeqCst);
     match RANGES

@@ -5,10 +5,7 @@ use core::ffi::c_int;
 use respare_interpose::SavedErrno;
 
 use crate::environment::{StringList, has_agent};
-use crate::{
-    code_files, deferred_errors, descriptors, file_locks, filter, libraries, mappings, reads,
-    writes,
-};
+use crate::{code_files, deferred_errors, descriptors, filter, libraries, mappings, reads, writes};
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -22,11 +19,9 @@ static DESTRUCTOR: extern "C" fn() = finish_process;
 extern "C" fn start_process(_argument_count: c_int, arguments: StringList) {
     let _errno = SavedErrno::save();
     code_files::report_program(arguments);
-    file_locks::resolve_functions();
     filter::finish_setup();
     has_agent();
     libraries::check_dependencies();
-    mappings::resolve_functions();
     reads::start_watching();
     writes::start_logging();
 }

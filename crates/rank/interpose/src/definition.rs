@@ -15,11 +15,6 @@ macro_rules! interpose {
     )*};
 }
 
-#[macro_export]
-macro_rules! interpose_lazily {
-    ($($functions:tt)*) => { $crate::interpose! { $($functions)* } };
-}
-
 /// Like [`interpose!`], for functions that never call the definition that they hide.
 #[macro_export]
 macro_rules! export {

@@ -11,7 +11,7 @@ use core::ops::Range;
 use core::sync::atomic::Ordering::SeqCst;
 use core::sync::atomic::{AtomicU64, AtomicUsize};
 
-use respare_interpose::{Errno, declare_next, export, interpose_lazily};
+use respare_interpose::{Errno, declare_next, export, interpose};
 
 use super::installation::install_site_filters;
 use super::programs::{Site, TrappedCalls};
@@ -206,11 +206,7 @@ declare_next! {
     static NEXT_MREMAP = fn mremap(Opaque, usize, usize, c_int, Opaque) -> Opaque;
 }
 
-/// An allocator can call `mremap` earlier, also within `dlsym`.
-pub(super) fn resolve_functions() {
-    NEXT_MREMAP.get_function();
-}
-
+// An allocator can call `mremap` before the constructors, also within `dlsym`.
 export! {
     fn mremap(source: Opaque, source_size: usize, size: usize, flags: c_int, target: Opaque) -> Opaque = {
         let target = if flags & !libc::MREMAP_MAYMOVE != 0 { target } else { core::ptr::null_mut() };
@@ -223,7 +219,7 @@ export! {
     };
 }
 
-interpose_lazily! {
+interpose! {
     fn shmat(segment: c_int, address: Opaque, flags: c_int) -> Opaque = |next| {
         check_segment_flags(flags);
         next(segment, address, flags)

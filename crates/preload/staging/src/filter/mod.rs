@@ -187,7 +187,6 @@ pub(crate) fn finish_setup() {
         }
     }
     signals::resolve_functions();
-    generated_code::resolve_functions();
     // An older glibc lacks some of the names.
     // SAFETY: the call has no preconditions.
     unsafe { libc::dlerror() };

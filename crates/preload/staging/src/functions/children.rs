@@ -4,7 +4,7 @@
 use core::ffi::c_int;
 
 use libc::{id_t, pid_t, siginfo_t};
-use respare_interpose::{SavedErrno, interpose_lazily};
+use respare_interpose::{SavedErrno, interpose};
 
 use crate::agent::{add_remedy, refuse_process};
 use crate::programs::prepare_shell;
@@ -42,7 +42,7 @@ unsafe fn wait_for_child(status: *mut c_int, wait: impl FnOnce(*mut c_int) -> pi
     child
 }
 
-interpose_lazily! {
+interpose! {
     fn wait(status: *mut c_int) -> pid_t = |next| wait_for_child(status, |status| next(status));
     fn waitpid(id: pid_t, status: *mut c_int, options: c_int) -> pid_t =
         |next| wait_for_child(status, |status| next(id, status, options));

@@ -6,9 +6,7 @@ use core::mem::MaybeUninit;
 use core::ptr;
 
 use libc::{EINVAL, ENAMETOOLONG, ENOENT, ERANGE};
-use respare_interpose::{
-    Errno, PATH_MAX, PathBuffer, SavedErrno, export, get_variable, interpose_lazily,
-};
+use respare_interpose::{Errno, PATH_MAX, PathBuffer, SavedErrno, export, get_variable, interpose};
 
 use super::stage_with_message;
 use crate::agent::{CallKind, Message, forward_call};
@@ -103,7 +101,7 @@ fn is_working_directory(path: &CStr) -> bool {
     read_id(path).is_some_and(|id| Some(id) == read_id(c"."))
 }
 
-interpose_lazily! {
+interpose! {
     fn realpath(path: Text, result: *mut c_char) -> *mut c_char =
         |next| stage_with_message(CallKind::Resolve, path, |path, message| match message.get_path() {
             Some(resolved) => return_path(resolved, result, if result.is_null() { 0 } else { PATH_MAX }),

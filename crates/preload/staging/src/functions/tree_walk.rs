@@ -4,7 +4,7 @@ use core::ffi::{CStr, c_int};
 use core::{iter, mem, ptr, slice};
 
 use libc::{S_IFDIR, S_IFLNK, dirent};
-use respare_interpose::{ByteString, Errno, PathBuffer, ReturnValue, interpose_lazily};
+use respare_interpose::{ByteString, Errno, PathBuffer, ReturnValue, interpose};
 
 use super::listings::scandir;
 use crate::agent::{CallKind, Message, Outcome, forward_call};
@@ -227,7 +227,7 @@ pub(crate) fn walk_if_staged(
     is_staged(root).then(|| walk_tree(root, visit, flags, dangling_kind))
 }
 
-interpose_lazily! {
+interpose! {
     fn nftw | nftw64(root: Text, visit: Visitor, limit: c_int, flags: c_int) -> c_int = |next| {
         walk_if_staged(CStr::from_ptr(root), visit, flags, EntryKind::DanglingLink)
             .unwrap_or_else(|| next(root, visit, limit, flags))

@@ -4,7 +4,7 @@
 use core::ffi::{CStr, c_int};
 
 use libc::{O_ACCMODE, O_CREAT, O_SYNC, mode_t};
-use respare_interpose::interpose_lazily;
+use respare_interpose::interpose;
 
 use crate::agent::{CallKind, Message, Outcome, PathCall, forward_call};
 use crate::call_state::ForwardedCall;
@@ -21,7 +21,7 @@ fn add_action(call: PathCall, path: &CStr, add: impl FnOnce(Text, bool) -> c_int
     }
 }
 
-interpose_lazily! {
+interpose! {
     fn posix_spawn_file_actions_addopen(
         actions: Opaque, file: c_int, path: Text, flags: c_int, mode: mode_t
     ) -> c_int =

@@ -12,9 +12,7 @@ use core::ops::Range;
 use core::slice;
 
 use libc::{FALLOC_FL_KEEP_SIZE, iovec, off_t};
-use respare_interpose::{
-    Errno, SavedErrno, declare_next, export, get_errno, interpose, interpose_lazily, set_errno,
-};
+use respare_interpose::{Errno, SavedErrno, declare_next, export, get_errno, interpose, set_errno};
 
 use self::appends::{Append, invalidate_append_log};
 use self::log::{ActiveWrite, count_written_bytes, log_range};
@@ -244,7 +242,7 @@ interpose! {
         |next| log_single_write(file, NO_OFFSET, bytes, size, || next(file, bytes, size));
 }
 
-interpose_lazily! {
+interpose! {
     fn writev(file: c_int, parts: *const iovec, count: c_int) -> isize =
         |next| log_write(file, NO_OFFSET, borrow_parts(parts, count), &|| next(file, parts, count));
     fn pwrite | pwrite64(file: c_int, bytes: Opaque, size: usize, offset: off_t) -> isize =
