@@ -20,9 +20,12 @@ only a list of physical units.
 
 ## Fix
 
-Open. The finder proposes: List the units of throughput (op, flop, zones, cells, z, B and so on) instead of the physical
-ones, so that an unknown unit gives `inconclusive`.
+Only listed units of work count as rates, so an unknown unit is inconclusive and never equal.
+
+## Cost
+
+See [verify-rejects-throughput-units](bug-verify-rejects-throughput-units.md).
 
 ## Test
 
-Case `verify-accepts-varying-result-per-second`, which is expected to fail.
+Case `verify-accepts-varying-result-per-second`.

@@ -21,12 +21,12 @@ cells, atoms, particles, updates, bytes, LUP and others.
 
 ## Fix
 
-Any word before `/s` is a rate again, except for physical units such as `m` and `kg`. The list of numerators, which the
-fix of [the verdicts](guessed-verdicts-design.md) had added, could never be complete.
+The list of rates also has operations, zones, cells, bytes and similar units of work. Accepting every unit per second
+except a list of physical ones was tried first, and [accepted results](bug-verify-accepts-varying-result-per-second.md).
 
 ## Cost
 
-A varying result in a unit per second that is not listed counts as a timing, as on 4d09dfa5.
+A throughput in a unit that is not listed is inconclusive, and needs `--ignore-lines`.
 
 ## Test
 

@@ -8,7 +8,7 @@ result such a number, and a program that was neither deterministic nor restored 
 | Before | Now |
 |---|---|
 | Any `N: N.N` was a time of day | Hours, minutes and seconds below 60; `H:MM` only beside a date |
-| `sec`, `date`, `speed`, `load` and `/s` matched inside any word or unit | Whole words, and rates other than in physical units. "time step" and "model time" label results |
+| `sec`, `date`, `speed`, `load` and `/s` matched inside any word or unit | Whole words, and rates of listed units of work. "time step" and "model time" label results |
 | "time" labelled every later number without words of its own | Only the adjacent number, and varying numbers that follow it |
 | Any constant line with `profil`, `clock` or `cpu` began a timing table | The heading names a measured time or memory, and has no number unless it also has a word such as "profile" |
 | A timing that varied in another line excused every line with the same words | Only a number of at most 3 digits; a longer one is inconclusive |

@@ -28,10 +28,12 @@ const TIME_WORDS: &str = r"(?x)
         (?: time[rs]?|timers|timestamp|date|secs?|seconds?|minutes?|hours?|[mun]?s|took|duration|overhead|speedup
           | host(?:name)?|dir(?:ectory)?|path|job(?:id)?|wall\W*$ )
         (?:[^a-z]|$)
-      | [a-z]/s\b | (?:steps?|iterations?|years?|\btau|\bns)/(?:sec|day)\b | /sec(?:ond)?\b )
+      | (?: steps?|iterations?|cycles?|updates?|ops?|lups?|teps|bytes?|bits?|zones?|cells?|elements?|points?
+          | dofs?|atoms?|messages?|msgs?|years?|\b(?:it|iter|z|tau|ns|[kmgt]?i?b) ) / (?:s|sec|second|day)\b )
     | [a-z]Time\b";
-/// Phrases with one of `TIME_WORDS`, and physical units, that label a result.
-const MODEL_TIME_WORDS: &str = r"(?i:time.?(?:step\b|mean|averag|series|scale)|(?:model|simulat(?:ed|ion)|physical).?time|\b(?:[ckmu]?m|k?g|l|k?j|k|n|pa|rad|deg|mol|psu|ft)/s(?:ec)?\b)";
+/// Phrases with one of `TIME_WORDS` that label a result.
+const MODEL_TIME_WORDS: &str =
+    r"(?i:time.?(?:step\b|mean|averag|series|scale)|(?:model|simulat(?:ed|ion)|physical).?time)";
 /// The heading of a timing table has one of these.
 const HEADING_WORDS: &str = r"(?i:\bcpu.?time|wall.?(?:time|clock)|\b(?:user|system|run|elapsed).?time|\btimings?\b|memory.*(?:\b[kmg]i?b\b|bytes|usage|used))";
 /// A heading with a number also has one of these. Otherwise it reports a value, such as a limit.

@@ -237,6 +237,7 @@ fn result_beside_a_colon_or_a_similar_word_is_nondeterministic() {
         "wind speed {} m/s\n",
         "transport {} m3/s\n",
         "runoff {} kg/s\n",
+        "luminosity {} erg/s\n",
         "precipitation {} mm/day\n",
         "sediment load {}\n",
         "wall shear {}\n",
