@@ -1,0 +1,32 @@
+# Listing keeps released directory lock
+
+## Found by
+
+Tester of fixes.
+
+## Symptom
+
+flock(fd, LOCK_EX) on a directory; create a file whose name is not the last one; fdopendir(dup(fd)); flock(fd, LOCK_UN),
+with the stream still open. No fault.
+
+Expected: the lock is free and the job succeeds, as on 4d09dfa5. Got: the directory stays locked, and the job ends with
+status 2, "no image can be saved: ... with an exclusive lock". Also, each such listing takes 2.2 s instead of 0
+(Python's `os.listdir(fd)` under a lock), and so does a LOCK_NB on a second descriptor of that directory before it
+fails.
+
+Frequency: 5 of 5; control 0 of 3; 4d09dfa5 0 of 2.
+
+## Cause
+
+The new name gets a new view (staging/src/listings.rs). `update_listing` (preload/staging/src/functions/listings.rs)
+moves only the duplicate there, and `replace_locked_descriptor` takes a second lock, which the unlock of the original
+does not release. The agent treats the two views as two files, and waits RELEASE_TIMEOUT for its own lock.
+
+## Fix
+
+Open. The finder proposes: Move all duplicates together, as `move_readers` does, and key a directory's locks by its
+identity instead of the view's inode.
+
+## Test
+
+Case `listing-keeps-released-directory-lock`, which is expected to fail.
