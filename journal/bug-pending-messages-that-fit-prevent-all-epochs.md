@@ -22,9 +22,13 @@ already subtracted, and counts `buffered_bytes` that are already allocated.
 
 ## Fix
 
-Open. The finder proposes: Use the budget's own rule for state plus messages (2 copies, or 3 in background mode), and
-charge only the growth beyond the previous epoch against MemAvailable.
+The factor is 3, without the margin. Messages that would fit only in blocking mode, between a third and a half of the
+free memory, still postpone the cut. The check does not know the mode, and too low a factor ends the job.
+
+## Cost
+
+A drain can leave no margin.
 
 ## Test
 
-Case `pending-messages-that-fit-prevent-all-epochs`, which is expected to fail.
+Case `pending-messages-that-fit-prevent-all-epochs`.

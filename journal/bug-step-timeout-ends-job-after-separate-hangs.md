@@ -24,10 +24,14 @@ resets. With a step timeout the third ends the job at once.
 
 ## Fix
 
-Open. The finder proposes: With a step timeout, let an epoch that saves progress beyond the previous hang end the series
-(compare a real progress count: a deadlocked job's saved step still rises with each epoch). Drop the advice to set the
-option if it is set.
+With a step timeout, an epoch ends the series once the ranks' progress counts have changed at three ticks of that
+generation. Such an epoch is later in the program, so a real deadlock is reached and saved after finitely many. One tick
+would not do, since a restore changes the counts.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `step-timeout-ends-job-after-separate-hangs`, which is expected to fail.
+Case `step-timeout-ends-job-after-separate-hangs`.

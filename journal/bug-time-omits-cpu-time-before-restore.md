@@ -28,6 +28,10 @@ to the result of `wait4`, and to `RUSAGE_CHILDREN`, when it reaps that child.
 
 Left: `ru_maxrss`, the blocks and the context switches of such a child count from the restore, as does all usage of children beyond 256.
 
+The first version listed `/proc/self/task` with a directory stream of libc, whose `malloc` deadlocked a forced cut that had interrupted
+`malloc`. `stalls computing_rank` showed that once, with the stack. It now uses `getdents` into a buffer. By reading, `ListingOrder::capture_all`
+has long had the same call for scratch files on tmpfs; that is not reproduced.
+
 ## Cost
 
 Counted: per cut, one file of `/proc` for each thread of a process, and about three for each of its descendants.

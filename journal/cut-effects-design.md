@@ -14,7 +14,7 @@ A drain copied every unmatched message into its receiver. In a serial gather, th
 | **The senders state their sizes before the drain** | Nothing has changed when the cut is declined. |
 
 A receiver needs the incomplete sends to it, less its posted receives, plus what it has buffered at earlier cuts. Up to
-16 MiB always pass. Above that, four times the amount must fit into its share of the node's available memory, and into its
+16 MiB always pass. Above that, three times the amount must fit into its share of the node's available memory, and into its
 own `RLIMIT_DATA` and `RLIMIT_AS`: the heap, two snapshots and a margin. These numbers are choices, not measurements.
 
 ## Forced cuts

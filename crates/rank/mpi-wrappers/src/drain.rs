@@ -21,8 +21,8 @@ use crate::{datatype, require_real};
 
 /// A rank buffers this much without a check of its memory.
 const UNCHECKED_BYTES: u64 = 16 << 20;
-/// A buffered byte needs memory in the heap and in two snapshots, and as much again as a margin.
-const MEMORY_FACTOR: u64 = 4;
+/// A buffered byte needs memory in the heap and in two snapshots.
+const MEMORY_FACTOR: u64 = 3;
 
 /// A drain completes a synchronous send that the receiving program has not matched. A notice tells
 /// the receiver which message that is, so that it can acknowledge the real match.

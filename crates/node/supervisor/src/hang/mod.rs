@@ -28,6 +28,8 @@ const MAX_HANG_COUNT: u8 = 3;
 const MAX_DOUBLING_COUNT: u8 = 2;
 /// An epoch that follows this many timeouts of progress ends a series of hangs.
 const PROGRESS_FACTOR: u32 = 4;
+/// With a step timeout, progress in MPI at this many ticks is enough. A restore into a deadlock shows fewer.
+const MIN_PROGRESS_TICK_COUNT: u32 = 3;
 
 /// What outlasts a generation.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -83,7 +85,9 @@ pub(crate) struct HangDetector {
     /// The `waiting_time` before which no round begins. It is 0 until a hang has caused no rollback.
     next_round_time: Duration,
     progressing_time: Duration,
-    /// Whether `progressing_time` is enough to end a series of hangs.
+    /// The ticks of the computing job at which `progress_count` had changed.
+    progress_tick_count: u32,
+    /// Whether the progress is enough to end a series of hangs.
     has_progressed: bool,
     traffic: TrafficMeter,
     round: u32,
@@ -184,7 +188,12 @@ impl Worker {
                 || !processes().any(has_computing_thread));
         // A deadlocked program still takes cuts, so they only pause the count.
         let (is_paused, may_include_cuts) = (self.is_any_rank_held(), self.can_negotiate_cuts());
+        let has_step_timeout = self.find_step_timeout().is_some();
         let hang = &mut self.hang;
+        if has_step_timeout && progress_count != hang.progress_count {
+            hang.progress_tick_count = hang.progress_tick_count.saturating_add(1);
+            hang.has_progressed |= hang.progress_tick_count >= MIN_PROGRESS_TICK_COUNT;
+        }
         hang.progress_count = progress_count;
         let pids = processes().map(RankProcess::get_rank_pid);
         if is_waiting

@@ -1,12 +1,13 @@
 //! What the running children of a process, and their descendants, had used before a restore. The kernel reports only
 //! the rest when the process awaits one.
 
+use std::mem::MaybeUninit;
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use libc::{pid_t, rusage};
 use rustix::buffer::spare_capacity;
-use rustix::fs::{Dir, Mode, OFlags};
+use rustix::fs::{Mode, OFlags, RawDir};
 
 use super::super::identity::convert_to_application;
 use super::{CHILDREN_USAGE, TICK_NANOSECONDS, UsageOffsets};
@@ -42,9 +43,14 @@ fn read_text(path: &str) -> String {
 /// `process` is `self` or the kernel's id.
 fn list_children(process: &str) -> Vec<pid_t> {
     let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
-    let threads = rustix::fs::open(format!("/proc/{process}/task"), flags, Mode::empty());
-    let mut ids = Vec::new();
-    for thread in threads.and_then(Dir::new).into_iter().flatten().flatten() {
+    let Ok(directory) = rustix::fs::open(format!("/proc/{process}/task"), flags, Mode::empty())
+    else {
+        return Vec::new();
+    };
+    // A forced cut can interrupt `malloc`, which a directory stream of libc would call.
+    let (mut ids, mut buffer) = (Vec::new(), [MaybeUninit::uninit(); 2048]);
+    let mut threads = RawDir::new(directory, &mut buffer);
+    while let Some(Ok(thread)) = threads.next() {
         if let Ok(thread_id) = thread.file_name().to_string_lossy().parse::<pid_t>() {
             let text = read_text(&format!("/proc/{process}/task/{thread_id}/children"));
             ids.extend(text.split_whitespace().flat_map(str::parse::<pid_t>));
