@@ -24,6 +24,7 @@ use crate::durability::Durability;
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::exclusive_names::ExclusiveNames;
 use crate::extended_attributes::ExtendedAttributes;
+use crate::group_sources::GroupSources;
 use crate::identity::publish_identities;
 use crate::journal::Journal;
 use crate::name::OutputName;
@@ -58,6 +59,7 @@ pub struct ChangeWriter<'a> {
     pub(crate) previous_step: Option<Step<'a>>,
     pub(crate) checked_directories: BTreeSet<OutputName>,
     pub(crate) durability: Durability,
+    pub(crate) group_sources: GroupSources,
     /// The complete files that wait for their rename, by name.
     pub(crate) prepared_paths: HashMap<&'a OutputName, PathBuf>,
     /// Whether the entry that the current step changes is known not to be another writer's.
@@ -93,6 +95,7 @@ impl<'a> ChangeWriter<'a> {
             is_legacy,
             kept_names: BTreeSet::new(),
             exclusive_names: ExclusiveNames::default(),
+            group_sources: GroupSources::default(),
             previous_step: None,
             checked_directories,
             durability: Durability::new(directory, epoch_duration)?,
@@ -114,6 +117,7 @@ impl<'a> ChangeWriter<'a> {
     ) -> Result<bool> {
         self.revisions = index_revisions(changes);
         self.exclusive_names = ExclusiveNames::new(epoch, journal);
+        self.group_sources = GroupSources::new(changes, journal);
         let replay = Replay::create(changes, journal);
         if self.saved_at.is_some()
             && !self.prepare_late_publication(epoch, changes, journal, replay.as_ref())?
@@ -123,7 +127,7 @@ impl<'a> ChangeWriter<'a> {
         if !self.is_legacy {
             self.lock.expire_directory_times(changes)?;
         }
-        let (directory, lock) = (self.directory, self.lock);
+        let (directory, lock, group_sources) = (self.directory, self.lock, &self.group_sources);
         let prepared_paths = process_slices(changes, SYNCS_PER_THREAD, |changes| {
             let mut paths = Vec::new();
             for change @ Change { name, kind, .. } in changes {
@@ -134,7 +138,7 @@ impl<'a> ChangeWriter<'a> {
                 }
                 let path = directory.get_published_path(name);
                 let temporary = lock.generate_temporary_path(&path)?;
-                write_file(directory, change, content, attributes, &temporary)
+                write_file(directory, group_sources, change, content, attributes, &temporary)
                     .and_then(|file| file.map_or(Ok(()), |file| file.sync_all()))
                     .context("write", &path)?;
                 paths.push((name, temporary));
@@ -339,9 +343,16 @@ impl<'a> ChangeWriter<'a> {
         self.change_directory(&name.get_parent().unwrap_or_default())?;
         self.lock.use_temporary_path(&path, self.prepared_paths.get(name), |temporary| {
             if self.prepared_paths.get(name).is_none_or(|prepared| prepared != temporary) {
-                write_file(self.directory, change, content, attributes, temporary)
-                    .and_then(|file| file.map_or(Ok(()), |file| self.durability.sync_file(&file)))
-                    .context("write", &path)?;
+                write_file(
+                    self.directory,
+                    &self.group_sources,
+                    change,
+                    content,
+                    attributes,
+                    temporary,
+                )
+                .and_then(|file| file.map_or(Ok(()), |file| self.durability.sync_file(&file)))
+                .context("write", &path)?;
             }
             reach_fault_point()?;
             match &old_file {
@@ -555,8 +566,12 @@ impl<'a> ChangeWriter<'a> {
         let result = find_extended_attributes(self.directory, name, extended_attributes, true)
             .and_then(|extended| match attributes {
                 Some(attributes) => {
-                    let attributes =
-                        self.directory.keep_foreign_group(*attributes, &temporary.metadata()?)?;
+                    let attributes = self.group_sources.resolve_attributes(
+                        self.directory,
+                        name,
+                        *attributes,
+                        &temporary.metadata()?,
+                    )?;
                     apply_open_attributes(temporary, &attributes, Some(&extended))
                 }
                 None => extended.apply(temporary),

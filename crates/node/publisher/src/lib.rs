@@ -4,7 +4,7 @@
 //! | Job | Modules |
 //! |---|---|
 //! | A job takes and releases the directory | `claim`, `liveness`, `voter_addresses`, `completion`, `file_system`, `group_access`, `last_message` |
-//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `patch_writer`, `sealed_content`, `durability`, `progress`, `rename_records`, `directory_attributes`, `input_permissions`, `foreign_groups`, `identity`, `identity_tables`, `publishing_lock`, `replacement`, `open_paths`, `remote`, `retention` |
+//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `patch_writer`, `sealed_content`, `durability`, `progress`, `rename_records`, `directory_attributes`, `input_permissions`, `foreign_groups`, `group_sources`, `identity`, `identity_tables`, `publishing_lock`, `replacement`, `open_paths`, `remote`, `retention` |
 //! | Other writers lose nothing | `revision`, `other_writers`, `appends`, `displaced_files`, `fenced_publisher`, `late_publication`, `exclusive_names`, `outside_directory_changes` |
 //! | Every version of a file is shown in order | `journal`, `versions`, `replay`, `replay_writer`, `version_content` |
 //! | Stdout is published | `stdout_publisher`, `merger`, `last_stdout`, `log_replacement`, `spool`, `blocking_writer` |
@@ -33,6 +33,7 @@ pub mod file_layout;
 pub mod file_system;
 mod foreign_groups;
 mod group_access;
+mod group_sources;
 mod hidden_inputs;
 pub mod holes;
 pub mod identity;

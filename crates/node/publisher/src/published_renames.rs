@@ -155,8 +155,15 @@ impl<'a> ChangeWriter<'a> {
                 {
                     fs::rename(prepared, path)
                 }
-                _ => write_file(self.directory, change, content, attributes, path)
-                    .and_then(|file| file.map_or(Ok(()), |file| self.durability.sync_file(&file))),
+                _ => write_file(
+                    self.directory,
+                    &self.group_sources,
+                    change,
+                    content,
+                    attributes,
+                    path,
+                )
+                .and_then(|file| file.map_or(Ok(()), |file| self.durability.sync_file(&file))),
             },
             ChangeKind::Patch { .. } | ChangeKind::Remove { .. } => {
                 unreachable!("`Tree::find` excludes these")

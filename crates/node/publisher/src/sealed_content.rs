@@ -13,6 +13,7 @@ use crate::error::{IoContext, IoTolerance, Result};
 use crate::extended_attributes::{ExtendedAttributes, copy_extended_attributes};
 use crate::file_copy::copy_content;
 use crate::file_layout::create_file_like;
+use crate::group_sources::GroupSources;
 use crate::journal::Journal;
 use crate::name::OutputName;
 use crate::nfs;
@@ -36,11 +37,21 @@ pub(crate) fn find_extended_attributes(
 /// Creates the file `path` with the whole `content` of `change`. Returns that file if it has yet to be synced.
 pub(crate) fn write_file(
     directory: &OutputDirectory,
+    group_sources: &GroupSources,
     change: &Change,
     content: &Content,
     attributes: &Attributes,
     path: &Path,
 ) -> io::Result<Option<File>> {
+    let apply_attributes = |file: File| {
+        let attributes = group_sources.resolve_attributes(
+            directory,
+            &change.name,
+            *attributes,
+            &file.metadata()?,
+        )?;
+        attributes.apply(&file).map(|()| Some(file))
+    };
     let name = match &content.storage {
         Storage::Inline(bytes) => {
             let sealed = change.extended_attributes.as_ref();
@@ -48,8 +59,7 @@ pub(crate) fn write_file(
             let mut file = extended.create_file(path)?;
             file.write_all(bytes)?;
             extended.apply(path)?;
-            let attributes = directory.keep_foreign_group(*attributes, &file.metadata()?)?;
-            return attributes.apply(&file).map(|()| Some(file));
+            return apply_attributes(file);
         }
         Storage::File(name) => name,
     };
@@ -59,8 +69,7 @@ pub(crate) fn write_file(
         let (reader, file) = (open_for_reading(&sealed)?, create_file_like(&sealed, path)?);
         copy_content(&reader, &file)?;
         copy_extended_attributes(&reader, &file)?;
-        let attributes = directory.keep_foreign_group(*attributes, &file.metadata()?)?;
-        return attributes.apply(&file).map(|()| Some(file));
+        return apply_attributes(file);
     }
     match nfs::use_current_entry(&sealed, || fs::hard_link(&sealed, path)) {
         Err(error) if error.kind() == ErrorKind::CrossesDevices => {

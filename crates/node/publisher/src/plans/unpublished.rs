@@ -8,6 +8,7 @@ use super::list_plans;
 use crate::claim::create_log_directory;
 use crate::directory::{OutputDirectory, generate_unique_name, rename_path};
 use crate::error::{IoContext, IoTolerance, Result};
+use crate::group_sources::GroupSources;
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Change, ChangeKind};
 use crate::revision::Revision;
@@ -41,8 +42,9 @@ fn keep_file(directory: &OutputDirectory, change: &Change, path: &Path) -> Resul
     create_log_directory(&directory.get_staged_logs_path()).context("create", path)?;
     directory.create_staging_parents(path)?;
     let temporary = directory.staging.join(generate_unique_name("saved"));
-    let result = write_file(directory, change, content, attributes, &temporary)
-        .and_then(|file| file.map_or(Ok(()), |file| file.sync_all()));
+    let result =
+        write_file(directory, &GroupSources::default(), change, content, attributes, &temporary)
+            .and_then(|file| file.map_or(Ok(()), |file| file.sync_all()));
     // A sealed file can be missing, as after a copy without the job's other file systems.
     match result.tolerate(ErrorKind::NotFound).context("write", path)? {
         Some(()) => rename_path(&temporary, path),
