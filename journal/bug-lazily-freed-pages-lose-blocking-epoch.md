@@ -30,3 +30,6 @@ another run. A holder's blocks can be discarded in the same way (not run).
 ## Test
 
 Case `lazily-freed-pages-lose-blocking-epoch`, which is expected to fail.
+
+The case is within about 1 MiB of its memory budget. If one worker is replaced first, only the other loses its shard, and the job
+succeeds. So its row also accepts `shard_lost_count` 1 or 2 as the symptom.
