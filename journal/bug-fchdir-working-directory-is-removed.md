@@ -15,14 +15,18 @@ Frequency: 5 of 5; control 0 of 2; 4d09dfa5 0 of 2.
 
 ## Cause
 
-(by reading) The working directory is then the view in RAM. `release_roots` (staging/src/listings.rs) now removes whole
-views, and `list_held_roots` only looks at descriptors, not at /proc/PID/cwd. A superseded view goes after 2 s.
+After `fchdir`, the working directory is the view in RAM. `release_roots` (staging/src/listings.rs) removes expired views
+that no process holds, and `list_held_roots` only looked at descriptors.
 
 ## Fix
 
-Open. The finder proposes: Count each process's (and thread's) working directory as a holder, or let `fchdir` enter the
-directory that `chdir` would.
+The working directory of each thread of any process also holds its view; see
+[staging-footprint-design.md](staging-footprint-design.md).
+
+## Cost
+
+A search for holders lists each process's threads and reads one link for each. Counted, not measured.
 
 ## Test
 
-Case `fchdir-working-directory-is-removed`, which is expected to fail.
+Case `fchdir-working-directory-is-removed`.

@@ -27,6 +27,19 @@ does not release. The agent treats the two views as two files, and waits RELEASE
 Open. The finder proposes: Move all duplicates together, as `move_readers` does, and key a directory's locks by its
 identity instead of the view's inode.
 
+These smaller changes were rejected by reading the code. None was built.
+
+| Change | Why it is wrong |
+|---|---|
+| Only move all duplicates together | The old view's table entry releases its proxy before the new one has a lock. A waiting process takes the lock in between, and `replace_locked_descriptor` ignores the refusal. Duplicates in other processes do not move. |
+| Move the duplicate without its lock | Closing the original ends the lock too early, and an unlock through the duplicate has no effect. |
+| Do not move a locked descriptor | Its listing lacks the new names. |
+| Append to a locked view | Its order depends on earlier listings, as in [bug-rollback-changes-listing-order.md](bug-rollback-changes-listing-order.md). |
+| Create a locked view's entries again | An open stream skips or repeats entries. |
+
+A fix needs a lock call that transfers the table entry, with its proxy and its deferred release, to the new view before the
+old descriptors close. By reading, a locked descriptor without a duplicate has the interval of the first row today.
+
 ## Test
 
 Case `listing-keeps-released-directory-lock`, which is expected to fail.

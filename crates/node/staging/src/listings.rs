@@ -101,26 +101,35 @@ fn write_entries(view: &Path, old_entries: &Entries, entries: &Entries) -> io::R
     Ok(new_entries.count())
 }
 
-/// Lists the entries of `directory` in which any process has a descriptor. A child that the agent does not
-/// know can have inherited one.
+/// Returns `None` if the process or thread has exited, or is another user's.
+fn tolerate_inaccessible_process<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result.as_ref().err().and_then(io::Error::raw_os_error) {
+        Some(libc::ENOENT | libc::ESRCH | libc::EACCES | libc::EPERM) => Ok(None),
+        _ => result.map(Some),
+    }
+}
+
+/// Lists the paths of the descriptors of a process, and of the working directories of its threads.
+fn list_held_paths(process_id: u32) -> io::Result<Vec<PathBuf>> {
+    // Descriptors come first, so a concurrent `fchdir` and `close` cannot hide a view.
+    let mut paths = Vec::from_iter(list_descriptors(process_id)?.into_iter().map(|it| it.path));
+    for thread in fs::read_dir(format!("/proc/{process_id}/task"))? {
+        // The path of a view is shorter than `PATH_MAX`.
+        let path = fs::read_link(thread?.path().join("cwd")).tolerate(ErrorKind::InvalidFilename);
+        paths.extend(tolerate_inaccessible_process(path)?.flatten());
+    }
+    Ok(paths)
+}
+
+/// Lists the entries of `directory` in which any process has a descriptor or its working directory. A child
+/// that the agent does not know can have inherited either.
 fn list_held_roots(directory: &Path) -> io::Result<HashSet<PathBuf>> {
     let mut roots = HashSet::new();
     for entry in fs::read_dir("/proc")? {
         let name = entry?.file_name();
         let Some(process_id) = name.to_str().and_then(|it| it.parse().ok()) else { continue };
-        let descriptors = match list_descriptors(process_id) {
-            // The process has exited, or is another user's.
-            Err(error)
-                if matches!(
-                    error.raw_os_error(),
-                    Some(libc::ENOENT | libc::ESRCH | libc::EACCES | libc::EPERM)
-                ) =>
-            {
-                continue;
-            }
-            result => result?,
-        };
-        let paths = descriptors.iter().flat_map(|it| it.path.strip_prefix(directory));
+        let paths = tolerate_inaccessible_process(list_held_paths(process_id))?;
+        let paths = paths.iter().flatten().flat_map(|path| path.strip_prefix(directory));
         roots.extend(paths.filter_map(|path| Some(directory.join(path.iter().next()?))));
     }
     Ok(roots)
