@@ -15,7 +15,8 @@ worker and for the whole generation.
 | Remove a view when its last holder closes it | No call announces that, and `find` would meet the entries meanwhile. |
 | **Keep the views in the RAM directory** | Chosen. They keep the path `.respare/staging-JOB/generation-G`, so every test for a staged descriptor holds. |
 
-An `O_PATH` descriptor gets a view without entries. A view that no process holds is removed 30 s after its last request, at a seal
+An `O_PATH` descriptor gets a view without entries. A process holds a view by a descriptor or as a working directory.
+A view that no process holds is removed 30 s after its last request, at a seal
 or after 20,000 new inodes. The delay covers a process that has the agent's reply but has not opened the path yet.
 
 The first version updated one view per directory in place. tmpfs lists entries by their age, so the order then depended on earlier
