@@ -24,6 +24,9 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 `mmap` is redirected before `main`, and drops a hint between 7 and 16 TiB. A fixed mapping there, or a hint that `syscall` passes,
 refuses all cuts and names the cause. Reserving the range with `PROT_NONE` was rejected, since it would count against `ulimit -v`.
 
+The first version also refused the runtime's own fixed mapping for a shared window of one rank, which `conformance shared_windows` showed.
+That mapping now bypasses libc.
+
 ## Cost
 
 Counted: one more redirected function at the start of each process.

@@ -50,6 +50,7 @@ pub use process::{
 pub use respare_image_abi::{ALIAS_REGION, patch_function_entries};
 pub use suspension::CriticalSection;
 pub use thread_storage::get_suspension_count;
+pub use unmapping::replace_lower_pages;
 pub use wait_state::{
     enter_runtime_wait, enter_runtime_work, enter_user_operation, get_abort_state,
 };

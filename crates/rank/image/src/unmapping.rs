@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64, AtomicUsize};
 
-use respare_image_abi::system_call::invoke;
+use respare_image_abi::system_call::{check_result, invoke};
 use respare_image_abi::{
     ALIAS_REGION, PAGE_BYTES, WINDOW, find_jump_target, patch_function_entries, thread_pointer,
 };
@@ -201,6 +201,20 @@ unsafe extern "C" fn replace_function<const NUMBER: c_long>(
         check_mapping(result as usize, second);
     }
     result
+}
+
+/// Replaces pages of the lower half by anonymous memory with the further `flags`. Through libc, that would count
+/// as the application's mapping at a reserved address.
+///
+/// # Safety
+/// Nothing may need the content of the pages.
+pub unsafe fn replace_lower_pages(address: usize, length: usize, flags: c_int) -> io::Result<()> {
+    LOG.record_range(address, length);
+    let protection = libc::PROT_READ | libc::PROT_WRITE;
+    let flags = flags | libc::MAP_ANONYMOUS | libc::MAP_FIXED;
+    let arguments = [address, length, protection as usize, flags as usize, usize::MAX];
+    // SAFETY: the caller guarantees it.
+    check_result(unsafe { invoke(libc::SYS_mmap, arguments) }).map(drop)
 }
 
 /// Replaces `brk`.

@@ -38,9 +38,8 @@ pub struct SharedMemory {
     saved_share: Vec<u8>,
 }
 
-fn require_mapping(result: i64) {
-    if result < 0 {
-        let error = io::Error::last_os_error();
+fn require_mapping(result: io::Result<()>) {
+    if let Err(error) = result {
         fail_unsupported(&format!("cannot map the memory of an allocated MPI window: {error}"));
     }
 }
@@ -86,9 +85,10 @@ impl SharedMemory {
         self.replace_private_pages(libc::MAP_SHARED);
         let (source, flags) = (self.real_address, libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED);
         // SAFETY: with an old size of 0, the call only adds a mapping, in a range that is ours.
-        require_mapping(unsafe {
+        let result = unsafe {
             libc::syscall(libc::SYS_mremap, source, 0, self.alias.len(), flags, self.alias.start)
-        });
+        };
+        require_mapping(if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) });
         Ok(window)
     }
 
@@ -96,12 +96,8 @@ impl SharedMemory {
     fn replace_private_pages(&self, kind: i32) {
         if self.segments.len() == 1 {
             let (address, length) = (self.real_address, self.alias.len());
-            let (protection, flags) =
-                (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_ANONYMOUS | libc::MAP_FIXED);
             // SAFETY: the pages lie inside the real window, and their content is not needed.
-            require_mapping(unsafe {
-                libc::syscall(libc::SYS_mmap, address, length, protection, flags | kind, -1, 0)
-            });
+            require_mapping(unsafe { respare_image::replace_lower_pages(address, length, kind) });
         }
     }
 
