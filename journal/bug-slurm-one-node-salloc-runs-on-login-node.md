@@ -20,8 +20,8 @@ only to choose the ranks' variables.
 
 ## Fix
 
-Without `--local`, the command compares its host name with the node's `NodeHostName`. If they differ, it executes an
-`srun` that runs it there as the only task. Signals to the command then act as they do on `srun`.
+Without `--local`, the command compares its host name with the node's `NodeHostName`. If they differ, it starts an
+`srun` that runs it there as the only task, and [forwards its signals](bug-slurm-one-node-salloc-sigterm-kills-ranks.md).
 
 ## Cost
 

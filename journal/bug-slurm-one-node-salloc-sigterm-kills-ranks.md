@@ -20,9 +20,14 @@ as the comment in `add_task` says.
 
 ## Fix
 
-Open. The finder proposes: Keep the process, start srun in its own process group, and forward the signals with `scancel
---signal` to the step's task.
+The command stays, and runs `srun` in another process group (cli/src/run/remote_run.rs). It sends terminating signals to
+the step with `scancel --signal`, and SIGUSR1 and SIGUSR2 through `srun`. If the step is not listed yet, or Slurm's
+commands fail, it says so and lets `srun` cancel the step. `srun` also does that if the command is killed.
+
+## Cost
+
+One more process, and one call each of `squeue` and `scancel` for a terminating signal (counted).
 
 ## Test
 
-Case `slurm-one-node-salloc-sigterm-kills-ranks`, which is expected to fail.
+Case `slurm-one-node-salloc-sigterm-kills-ranks`.

@@ -22,9 +22,14 @@ other mistake in that flag.
 
 ## Fix
 
-Open. The finder proposes: Keep the set of launches that have lost a node, and test the current one. Let the checker
-derive it from the fence entries and the members' launches.
+`JobState::launches_with_fenced_nodes` replaces the flag, and `decide_node_shortage` looks up the current launch in it.
+The checker records the launch of each member itself. It excuses a shortage only if every fenced node is known to be of
+another launch, which in a job without a take-over is the condition of 4d09dfa5.
+
+## Cost
+
+One launch id in the job state for each launch that has lost a node (counted).
 
 ## Test
 
-Case `take-over-ignores-loss-below-min-extra-nodes`, which is expected to fail.
+Case `take-over-ignores-loss-below-min-extra-nodes`.

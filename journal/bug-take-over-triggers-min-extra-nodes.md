@@ -21,8 +21,8 @@ switch fences all previous nodes. find_due_take_over in handover.rs does not wai
 
 ## Fix
 
-`Counters::has_launch_lost_node` records the fence of a node of the current launch, and the switch resets it.
-`decide_node_shortage` and the simulator's rule use it in place of `fenced`.
+`decide_node_shortage` counts only the fences of nodes of the current launch. The first fix, a flag that the switch reset,
+caused [another bug](bug-take-over-ignores-loss-below-min-extra-nodes.md).
 
 ## Cost
 

@@ -284,16 +284,6 @@ fn add_task(
 ) -> io::Result<Command> {
     // `srun` would repeat a signal for the caller's process group, and kill its step at SIGTERM.
     srun.process_group(0);
-    add_foreground_task(srun, variables, stdin_file, arguments)
-}
-
-/// Like [`add_task`], for an `srun` that stays in the caller's process group.
-fn add_foreground_task(
-    mut srun: Command,
-    variables: &[(&str, u64)],
-    stdin_file: Option<&Path>,
-    arguments: &[OsString],
-) -> io::Result<Command> {
     srun.arg(std::env::current_exe()?).arg(TASK_SUBCOMMAND);
     save_script_variables(&mut srun);
     for (name, value) in variables {
@@ -337,6 +327,7 @@ pub fn create_single_node_step(step_name: &str, arguments: &[OsString]) -> io::R
 /// Returns the `srun` that runs this executable with `arguments` on the only node of the job, if this is
 /// another host, such as the login node of `salloc`.
 pub fn create_remote_run(
+    step_name: &str,
     arguments: impl Iterator<Item = OsString>,
 ) -> anyhow::Result<Option<Command>> {
     let is_elsewhere = is_single_node_script()
@@ -355,8 +346,8 @@ pub fn create_remote_run(
     if host_name == "localhost" || remove_domain(host_name) == own_name {
         return Ok(None);
     }
-    let srun = create_step(&[node_name], "respare-run");
-    Ok(Some(add_foreground_task(srun, &[], None, &Vec::from_iter(arguments))?))
+    let srun = create_step(&[node_name], step_name);
+    Ok(Some(add_task(srun, &[], None, &Vec::from_iter(arguments))?))
 }
 
 /// Like [`create_single_node_step`], on the node of this process.

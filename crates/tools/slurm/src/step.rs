@@ -92,6 +92,18 @@ impl SlurmStep {
     }
 }
 
+/// Sends the signal `number` to the step of this Slurm job that has the name `step_name`.
+pub fn signal_step(step_name: &str, number: i32) -> anyhow::Result<()> {
+    let job_id = read_number("SLURM_JOB_ID")?.to_string();
+    let arguments = ["--noheader", "--steps", "--jobs", &job_id, "--format=%i %j"];
+    let lines = run_slurm_command("squeue", &arguments)?;
+    let mut steps = lines.lines().filter_map(|line| line.trim().split_once(' '));
+    let (step_id, _) = steps
+        .find(|&(_, name)| name == step_name)
+        .with_context(|| format!("squeue does not list the step {step_name}"))?;
+    run_slurm_command("scancel", &[&format!("--signal={number}"), step_id]).map(drop)
+}
+
 /// Returns the address on which this node reaches the host of `srun`.
 pub fn read_srun_ip() -> anyhow::Result<std::net::IpAddr> {
     const NAME: &str = "SLURM_LAUNCH_NODE_IPADDR";

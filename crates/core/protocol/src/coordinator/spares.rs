@@ -102,7 +102,7 @@ impl Coordinator {
         if config.min_extra_node_count == 0
             || state.phase != Phase::Running
             || state.is_finished()
-            || !state.counters.has_launch_lost_node
+            || !state.launches_with_fenced_nodes.contains(&state.launch)
             || state.count_extra_nodes() >= config.min_extra_node_count as usize
         {
             return None;

@@ -151,7 +151,6 @@ impl JobState {
         if is_take_over {
             self.retired_launches.push(std::mem::replace(&mut self.launch, launch));
             self.spare_requests.clear();
-            self.counters.has_launch_lost_node = false;
             self.slow_slots.clear();
             events.push(Event::JobTakenOver { copy_seconds: duration.as_secs_f64() });
         }

@@ -187,7 +187,7 @@ impl JobState {
         // A job that has yet to start may need the node.
         let is_final = member.is_draining && self.phase == Phase::Running;
         self.fenced.insert(incarnation, is_final || *reason == FenceReason::Drained);
-        self.counters.has_launch_lost_node |= member.launch == self.launch;
+        self.launches_with_fenced_nodes.insert(member.launch);
         if let FenceReason::BrokenLinks(nodes) = reason {
             self.broken_links.insert(member.node, nodes.clone());
         }

@@ -70,6 +70,8 @@ pub struct JobState {
     pub retired_launches: Vec<LaunchId>,
     /// The launches that have been cancelled before they had the job.
     pub cancelled_launches: BTreeSet<LaunchId>,
+    /// The launches of which a node has been fenced, whether or not they had the job at that time.
+    pub launches_with_fenced_nodes: BTreeSet<LaunchId>,
     /// The token of the output directory, if all nodes share it.
     pub output_token: Option<u64>,
     pub generation: Generation,
@@ -174,8 +176,6 @@ pub struct Counters {
     pub file_system_wait_time: Duration,
     /// Whether the job has got SIGTERM since then, other than as an early request to stop.
     pub has_pending_termination: bool,
-    /// Whether a node of the current launch has been fenced since that launch has the job.
-    pub has_launch_lost_node: bool,
     /// The number of the last request for a spare.
     pub last_spare_request: u32,
     /// Requests for spares that have failed since a new node last joined.
@@ -222,6 +222,7 @@ impl JobState {
             launch: LaunchId::default(),
             retired_launches: Vec::new(),
             cancelled_launches: BTreeSet::new(),
+            launches_with_fenced_nodes: BTreeSet::new(),
             output_token: None,
             generation: Generation(0),
             recovery: None,

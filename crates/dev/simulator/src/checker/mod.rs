@@ -18,7 +18,7 @@ use respare_protocol::state::Phase;
 use respare_protocol::{Action, JobState, MemberMessage, Message, Termination};
 use respare_types::event::Event;
 use respare_types::ranks::{GenerationPlan, RankCommand};
-use respare_types::{Epoch, Generation, Incarnation, Peer};
+use respare_types::{Epoch, Generation, Incarnation, LaunchId, Peer};
 
 use crate::model::agent::{Host, get_host_index};
 use crate::model::shard::{ShardHandle, WorkerContent};
@@ -63,6 +63,8 @@ pub struct Checker<'a> {
     /// Since when an aborted epoch could have been opened again.
     retry_due_at: Option<Time>,
     replacement_awaited_since: Option<Time>,
+    /// The launch of every node that has been a member.
+    member_launches: BTreeMap<Incarnation, LaunchId>,
     elected_at: Time,
     terminations: Vec<(Incarnation, Termination)>,
     /// The time at which the last fault that is not permanent ends.
@@ -105,6 +107,7 @@ impl<'a> Checker<'a> {
             spare_commands: BTreeSet::new(),
             retry_due_at: None,
             replacement_awaited_since: None,
+            member_launches: BTreeMap::new(),
             elected_at: 0,
             terminations: Vec::new(),
             healed_at: 0,

@@ -69,10 +69,14 @@ impl Checker<'_> {
         state: &JobState,
         now: Time,
     ) {
+        self.member_launches
+            .extend(previous.members.iter().map(|(&node, member)| (node, member.launch)));
+        let is_of_other_launch =
+            |node| self.member_launches.get(node).is_some_and(|&launch| launch != previous.launch);
         assert!(
             state.counters.last_epoch == previous.counters.last_epoch
                 || state.stop_requested
-                || !previous.counters.has_launch_lost_node
+                || previous.fenced.keys().all(is_of_other_launch)
                 || previous.count_extra_nodes().max(state.count_extra_nodes())
                     >= state.config.min_extra_node_count as usize,
             "spares: the job continues below --min-extra-nodes"

@@ -10,6 +10,7 @@ mod observer;
 mod pipeline;
 mod predecessor;
 mod printer;
+mod remote_run;
 mod risk;
 mod signal_relay;
 mod signal_step;
@@ -19,7 +20,6 @@ mod stderr_writers;
 mod stdout_journal;
 mod take_over;
 
-use std::os::unix::process::CommandExt;
 use std::process::ExitCode;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -61,10 +61,12 @@ pub fn run_job(
     if arguments.join {
         return slurm_launcher::run_spares(has_ranks_per_node);
     }
+    let step_name = remote_run::generate_step_name();
     if !arguments.local
-        && let Some(mut srun) = respare_slurm::create_remote_run(std::env::args_os().skip(1))?
+        && let Some(srun) =
+            respare_slurm::create_remote_run(&step_name, std::env::args_os().skip(1))?
     {
-        return Err(srun.exec()).context(slurm_launcher::SRUN_ERROR);
+        return remote_run::run_remote_step(srun, &step_name);
     }
     let script = batch_script::find_batch_script();
     let script_pid = script.as_ref().map(|script| script.pid);
