@@ -132,3 +132,12 @@ Beside that build and 24 jobs whose inputs are replaced 1,000 times a second, 4 
 On an AMD EPYC of CPU family 26, the test's reference deadlocked under Intel MPI 2021.18's own `mpiexec`, 10 of 10 times. The program
 relies on a sender that does not wait in `MPI_Reduce`, and the algorithm that the library selects there waits. Both runs now set
 `I_MPI_ADJUST_REDUCE=2`, with which the reference finished once on that processor. The other collectives and libraries are as before.
+
+## Full runs with the cases of 4d09dfa5
+
+Both ran on 32 Zen 4 cores beside other builds and tests, at load averages of 100 to 600.
+
+| Commit | Result | Causes |
+|---|---|---|
+| fdd0b9c2 | 7 of 2,381 failed | Three met a full disk: another process had preallocated all free space for 30 s. Two of them printed `ENOSPC`; the third, in the same seconds, had an empty log. `wrong_kind_fails_the_job` was [a new bug](bug-background-command-inherits-mpi-descriptors.md). `planted_bugs` had an outdated pattern. The symptom of `local-git-clone-fails` had a varying hash, and [`lazily-freed-pages-lose-blocking-epoch`](bug-lazily-freed-pages-lose-blocking-epoch.md) showed its bug in another form. |
+| 5fbd75e7 | 6 of 2,437 failed | `shared_windows` with five libraries was [a new bug](bug-mapping-at-hinted-address-is-not-saved.md), and so was [the deadlock of `computing_rank`](bug-time-omits-cpu-time-before-restore.md). |
