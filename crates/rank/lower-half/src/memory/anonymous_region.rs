@@ -105,7 +105,7 @@ impl AnonymousRegion<'_> {
         others.try_for_each(|it| protect_range(&it.range, it.get_initial_protection()))
     }
 
-    /// Frees the pages of the reserve that lie between the saved `extents`.
+    /// Frees the pages that lie between the saved `extents`.
     fn release_holes(&self, extents: &[Range<usize>]) {
         if self.has_holes() {
             for hole in subtract_ranges(self.get_range(), extents) {
@@ -117,9 +117,11 @@ impl AnonymousRegion<'_> {
     }
 
     /// Keeps later faults and `khugepaged` from filling the holes, which every later image would hold.
-    pub fn finish(&self) {
+    pub fn finish(&self, extents: &[Range<usize>]) {
         if self.is_dense() && self.has_holes() {
             advise_range(&self.get_range(), libc::MADV_NOHUGEPAGE);
+            // `khugepaged` can have collapsed a partial block during the fill.
+            self.release_holes(extents);
         }
     }
 }
@@ -172,7 +174,7 @@ mod tests {
                 exclude_partial_blocks(&extents);
                 extents.iter().for_each(|it| (it.start as *mut u8).write_bytes(1, it.len()));
             }
-            region.finish();
+            region.finish(&extents);
             let range = region.get_range();
             assert_eq!(
                 PageMap::open().unwrap().classify_pages(range.clone()).unwrap().private_pages,

@@ -125,7 +125,8 @@ impl MemoryRestorer {
     pub fn finish(self, space: &AddressSpace) -> Result<Option<MovedCode>, String> {
         let regions =
             space.mappings.chunk_by(is_same_region).filter(|it| it[0].is_private_memory());
-        regions.for_each(|mappings| AnonymousRegion(mappings).finish());
+        let extents = sort_extents(&space.extents);
+        regions.for_each(|mappings| AnonymousRegion(mappings).finish(&extents));
         for mapping in &space.mappings {
             if mapping.backing == Backing::FileCopy {
                 mapping.map_file_copy().map_err(|error| mapping.describe_error(error))?;
