@@ -23,7 +23,7 @@ counterpart of directory-rename-reverts-user-chmod.
 ## Fix
 
 Open. The finder proposes: if the program has changed the directory's mode in this epoch (the marker `unsealed-mode`),
-take the base from the published directory at that call. Regression: no
+take the base from the published directory at that call.
 
 ## Test
 

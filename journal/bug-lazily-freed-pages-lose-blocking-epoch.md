@@ -31,5 +31,6 @@ another run. A holder's blocks can be discarded in the same way (not run).
 
 Case `lazily-freed-pages-lose-blocking-epoch`, which is expected to fail.
 
-The case is within about 1 MiB of its memory budget. If one worker is replaced first, only the other loses its shard, and the job
-succeeds. So its row also accepts `shard_lost_count` 1 or 2 as the symptom.
+With a limit of 160 MiB the case was within about 1 MiB of its memory budget: a worker was often replaced first, and the
+job then lost one shard or none. Accepting a lost shard as the symptom did not make it deterministic. With 162 MiB and
+164 MiB the job was unrecoverable in 6 of 6 runs, so the case uses 162 MiB.

@@ -24,7 +24,7 @@ the working copies of the directory, and `list_entries` drops a published child 
 ## Fix
 
 Open. The finder proposes: for a listing and a directory rename, call `refresh_entry(child, None, false)` for each
-published child that a whiteout hides. Regression: no
+published child that a whiteout hides.
 
 ## Test
 

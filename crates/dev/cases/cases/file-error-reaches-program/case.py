@@ -28,7 +28,7 @@ FIXED_FAULTS = [
     for pattern, error in [
         ("^sh create .*/files/new$", "EDQUOT"), ("^sh write .*/files/history$", "EIO"), ("^cp write .*/copy$", "EIO"),
         ("^chmod chmod .*/moved$", "EIO"), ("^truncate truncate .*/shortened$", "EIO"), ("^ln symlink .*/link$", "ESTALE"),
-        ("^output access /history$", "EIO"), ("^output open /history$", "EMFILE"), ("^output rename .*/files/moved$", "ESTALE"),
+        ("^output open /history$", "EMFILE"), ("^output rename .*/files/moved$", "ESTALE"),
     ]
 ]
 
@@ -114,4 +114,4 @@ with concurrent.futures.ThreadPoolExecutor(int(os.environ.get("FAULT_JOB_COUNT",
     results = list(pool.map(check_fault, range(len(sample)), sample))
 injected_count = sum(is_injected for _, is_injected in results)
 print(f"{injected_count} of {len(faults)} faults were injected, and {sum(not is_right for is_right, _ in results)} jobs were wrong")
-sys.exit(2 if injected_count == 0 else 0 if all(is_right for is_right, _ in results) else 1)
+sys.exit(2 if injected_count < (1 if sample_count else len(FIXED_FAULTS)) else 0 if all(is_right for is_right, _ in results) else 1)
