@@ -22,10 +22,13 @@ passes unstaged, because the thread is inside a ForwardedCall. The agent therefo
 
 ## Fix
 
-Open. The finder proposes: for a null path, stage the stream's descriptor link as an open with the new mode. freopen
-also closes the old descriptor without close_file. The filter of scandir runs inside a ForwardedCall too: a posix_spawn
-file action there repeated an append after a kill (seen once).
+A null path is staged as an open of `/proc/self/fd/N`, which is what glibc opens. That needed the fix of
+[bug-write-through-descriptor-link-escapes-staging.md](bug-write-through-descriptor-link-escapes-staging.md) too.
+
+## Cost
+
+Counted: one request per such call.
 
 ## Test
 
-Case `freopen-with-null-path-escapes-staging`, which is expected to fail.
+Case `freopen-with-null-path-escapes-staging`.

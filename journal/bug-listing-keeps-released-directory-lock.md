@@ -24,22 +24,25 @@ does not release. The agent treats the two views as two files, and waits RELEASE
 
 ## Fix
 
-Open. The finder proposes: Move all duplicates together, as `move_readers` does, and key a directory's locks by its
-identity instead of the view's inode.
+A locked listing moves to a private view, which no other process can have locked, together with all of its duplicates in
+that process. Before that, `LockCall::Transfer` gives the agent's table entry, with its proxy and its deferred release,
+to the new view. The published directory is therefore never unlocked in between.
 
-These smaller changes were rejected by reading the code. None was built.
+A process that has only inherited the lock does not get the entry, since its exit would end its parent's lock. Its
+unlock through a moved descriptor then has no effect.
 
-| Change | Why it is wrong |
+| Rejected by reading | Why it is wrong |
 |---|---|
-| Only move all duplicates together | The old view's table entry releases its proxy before the new one has a lock. A waiting process takes the lock in between, and `replace_locked_descriptor` ignores the refusal. Duplicates in other processes do not move. |
+| Only move all duplicates together | The old view's entry releases its proxy before the new one has a lock, and a waiting process takes it. |
 | Move the duplicate without its lock | Closing the original ends the lock too early, and an unlock through the duplicate has no effect. |
 | Do not move a locked descriptor | Its listing lacks the new names. |
 | Append to a locked view | Its order depends on earlier listings, as in [bug-rollback-changes-listing-order.md](bug-rollback-changes-listing-order.md). |
 | Create a locked view's entries again | An open stream skips or repeats entries. |
 
-A fix needs a lock call that transfers the table entry, with its proxy and its deferred release, to the new view before the
-old descriptors close. By reading, a locked descriptor without a duplicate has the interval of the first row today.
+## Cost
+
+Counted: one read of `fdinfo` per moved listing. Once a locked descriptor has moved, each of its listings builds a view.
 
 ## Test
 
-Case `listing-keeps-released-directory-lock`, which is expected to fail.
+Cases `listing-keeps-released-directory-lock` and `listing-releases-held-directory-lock`.

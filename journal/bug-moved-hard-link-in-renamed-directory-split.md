@@ -20,8 +20,13 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Follow the identity instead of the name, as copied_links.rs does.
+The rename of a directory gives each file's split link its new name (`follow_split_link`), so the write stops the job as
+it does without that rename.
+
+## Cost
+
+Counted: one lookup per file of a renamed directory.
 
 ## Test
 
-Case `moved-hard-link-in-renamed-directory-split`, which is expected to fail.
+Case `moved-hard-link-in-renamed-directory-split`.

@@ -22,9 +22,16 @@ early for an unwritten member at a seal.
 
 ## Fix
 
-Open. The finder proposes: Mark a group when a member is opened for writing, and check only marked groups at a read. At
-a seal, compare each group once.
+A member is marked when it is opened for writing, and so is the source of the first link, which can be open already. A
+read checks only the marked members. A seal compares one changed member with its group, since equality is transitive.
+The case counts 800 and 3,050 operations.
+
+A program that opens all N names for reading and writing, as Fortran does by default, still causes N squared lookups.
+
+## Cost
+
+Counted: one marker per member that is opened for writing.
 
 ## Test
 
-Case `read-of-copied-link-checks-all-names`, which is expected to fail.
+Case `read-of-copied-link-checks-all-names`.

@@ -20,9 +20,14 @@ number alone. The link is a copy, so its removal frees the number, and the new f
 
 ## Fix
 
-Open. The finder proposes: Also store the birth time or the file handle of the unstaged member, or remove its markers
-when the program removes or replaces that path.
+An unstaged member leaves its group when the program removes or replaces that path, after a last comparison. Its id also
+contains the birth time, for a removal that the agent does not see. That time alone would not do, since a file can be
+removed and created within one tick.
+
+## Cost
+
+Counted: one lookup per open, removal and rename of an unstaged path that reaches the agent.
 
 ## Test
 
-Case `recreated-temporary-link-name-ends-job`, which is expected to fail.
+Case `recreated-temporary-link-name-ends-job`.

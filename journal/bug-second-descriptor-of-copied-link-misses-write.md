@@ -21,9 +21,15 @@ $TMPDIR/first`.)
 
 ## Fix
 
-Open. The finder proposes: If the survivor is open too, keep a link to the removed copy, and stop the job at the next
-seal if that copy has changed.
+The job stops, since two descriptors of different inodes cannot be joined. A surviving name gets the removed one's
+working copy only if nothing holds its own. Otherwise the agent keeps a descriptor and a digest of the removed file
+(staging/src/removed_links.rs), and each seal compares them for as long as a process can write it. A write after a
+restore is not noticed.
+
+## Cost
+
+Counted: such a file is read at its removal and at each seal.
 
 ## Test
 
-Case `second-descriptor-of-copied-link-misses-write`, which is expected to fail.
+Case `second-descriptor-of-copied-link-misses-write`.

@@ -20,9 +20,20 @@ library, node/staging/src/originals.rs, save_originals is never called.
 
 ## Fix
 
-Open. The finder proposes: With this option, give each run its own copy of the launch directory, or refuse it before the
-first run.
+With that option the runs use a copy of the launch directory (tools/verify/src/launch_copy.rs). After each run, the
+files that it has changed move to its output, and are copied again. Read-only files and the neighbors of the directory
+are symbolic links.
+
+A refusal was rejected, since static programs have no other way to verify. So was a run in place with a restore
+afterwards, which would also undo other writes in that directory, such as those to Slurm's output file.
+
+A write by an absolute path, through a link, or to an existing neighbor still reaches the user's file. `verify` says so
+at its start.
+
+## Cost
+
+One copy of the writable files of the launch directory. `verify` refuses if that needs over half of the free space.
 
 ## Test
 
-Case `verify-without-staging-overwrites-restart`, which is expected to fail.
+Case `verify-without-staging-overwrites-restart`.

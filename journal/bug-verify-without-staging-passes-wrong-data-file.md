@@ -20,9 +20,13 @@ real launch directory, which compare_outputs never reads, and without the preloa
 
 ## Fix
 
-Open. The finder proposes: With this option, give each run its own copy of the launch directory and compare those, or
-refuse it. verify-without-staging-overwrites-restart has the same cause.
+The files that a run changes in [its copy of the launch directory](bug-verify-without-staging-overwrites-restart.md) are
+compared as `(launch)/NAME`.
+
+## Cost
+
+See there.
 
 ## Test
 
-Case `verify-without-staging-passes-wrong-data-file`, which is expected to fail.
+Case `verify-without-staging-passes-wrong-data-file`, which no longer accepts a refusal.

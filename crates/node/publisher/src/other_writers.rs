@@ -31,7 +31,7 @@ pub fn has_writer(path: &Path) -> Option<bool> {
 }
 
 /// Like [`has_writer`], for a process that has `path` open in any mode.
-pub(crate) fn has_holder(path: &Path) -> Option<bool> {
+pub fn has_holder(path: &Path) -> Option<bool> {
     is_lease_refused(path, libc::F_WRLCK)
 }
 

@@ -4,17 +4,21 @@
 //! by its name and by the identity of all of them, which lasts through renames and which a rollback restores, so no marker needs to be undone.
 //!
 //! ```text
-//! copied-links/ID                  the group of the file with that identity, and its revision at its last link
-//! copied-links/group-G/ID-KEY      a name that the file has had; ID is the inode number for an unstaged path
-//! copied-links/unstaged/INODE      the group of such a path, and its revision when it last equalled the others
+//! copied-links/ID                     the group of the file with that identity, and its revision at its last link
+//! copied-links/group-G/ID-KEY         a name that the file has had; an unstaged file's ID is from its inode
+//! copied-links/group-G.written/ID-KEY the same, if a descriptor of that name may have been writable
+//! copied-links/unstaged/ID            the group of an unstaged file, and its revision when it last equalled the others
 //! ```
 
+use std::collections::BTreeMap;
 use std::fs::{self, Metadata};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use respare_output_client::open_files::convert_staged_name;
+use respare_output_client::protocol::PathCall;
 use respare_publisher::directory::{
     find_metadata, generate_unique_name, list_directory, read_marker, remove_file_if_present,
     rename_path,
@@ -26,21 +30,76 @@ use respare_publisher::record::Change;
 use respare_publisher::revision::Revision;
 
 use crate::held_orphans::is_open_for_writing;
-use crate::location::Location;
+use crate::location::{LocatedCall, Location};
+use crate::path_calls::is_write_open;
 use crate::read_only_directories::replace_working_copy;
 use crate::readers::compare_files;
-use crate::workspace::{Access, Entry, Layer, Workspace};
+use crate::temporary::is_restored_file;
+use crate::workspace::{Access, Layer, Workspace};
 
 const DIRECTORY_NAME: &str = "copied-links";
 const UNSTAGED_DIRECTORY: &str = "unstaged";
+const WRITTEN_EXTENSION: &str = "written";
 
-/// A staged file that belongs to a group.
-struct Member {
-    entry: Entry,
+/// A regular file that can belong to a group.
+struct NamedFile {
+    name: OutputName,
+    /// `None` for an unstaged path.
+    layer: Option<Layer>,
+    /// Where its content is.
+    path: PathBuf,
+    metadata: Metadata,
     id: u64,
+}
+
+impl NamedFile {
+    fn from_unstaged_path(path: &Path, metadata: Metadata) -> Option<Self> {
+        // The creation time tells it from a later file with its inode number.
+        let age = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let id = metadata.ino() ^ (age.unwrap_or_default().as_nanos() as u64).reverse_bits();
+        let name = OutputName::from_path(path).filter(|_| metadata.is_file())?;
+        Some(Self { name, layer: None, path: path.into(), metadata, id })
+    }
+
+    fn find_unstaged(path: &Path) -> Result<Option<Self>> {
+        Ok(find_metadata(path)?.and_then(|metadata| Self::from_unstaged_path(path, metadata)))
+    }
+
+    fn get_marker_name(&self) -> String {
+        format_marker_name(self.id, &self.name)
+    }
+
+    /// It is absolute only for an unstaged path.
+    fn get_marker_value(&self) -> PathBuf {
+        if self.layer.is_some() { self.name.to_staged_path() } else { self.name.as_path().into() }
+    }
+
+    fn get_revision_name(&self) -> String {
+        match self.layer {
+            Some(_) => self.id.to_string(),
+            None => format!("{UNSTAGED_DIRECTORY}/{}", self.id),
+        }
+    }
+}
+
+struct Member {
+    file: NamedFile,
     group: PathBuf,
     /// Whether it has been written since it was last linked.
     is_written: bool,
+}
+
+fn format_marker_name(id: u64, name: &OutputName) -> String {
+    format!("{id}-{}", name.compute_key())
+}
+
+/// Returns the error for a write to `name`, which `other` lacks.
+pub fn report_missed_write(name: &OutputName, other: &OutputName) -> OutputError {
+    OutputError::Unprotected(format!(
+        "the program has written \"{name}\" after it had made the hard link between that and \"{other}\"; \
+         respare makes such a link as a copy, which would miss the write; use a symbolic link or a copy, \
+         or make the link before the job"
+    ))
 }
 
 impl Workspace {
@@ -48,58 +107,120 @@ impl Workspace {
         self.directory.staging.join(DIRECTORY_NAME)
     }
 
-    fn find_file_id(&self, name: &OutputName) -> Result<Option<(Entry, u64)>> {
+    fn has_copied_links(&self) -> Result<bool> {
+        Ok(find_metadata(&self.get_copied_links_path())?.is_some())
+    }
+
+    fn find_staged_file(&self, name: &OutputName) -> Result<Option<NamedFile>> {
         let Some(entry) = self.find_entry(name)?.filter(|entry| entry.metadata.is_file()) else {
             return Ok(None);
         };
-        Ok(Some((entry, self.assign_identity(name)?.inode)))
+        let (id, layer) = (self.assign_identity(name)?.inode, Some(entry.layer));
+        Ok(Some(NamedFile {
+            name: name.clone(),
+            layer,
+            path: entry.path,
+            metadata: entry.metadata,
+            id,
+        }))
     }
 
-    fn find_member(&self, name: &OutputName) -> Result<Option<Member>> {
-        let Some((entry, id)) = self.find_file_id(name)? else { return Ok(None) };
-        let Some((group, revision)) = self.read_revision(id.to_string().as_ref())? else {
+    fn find_named_file(&self, location: &Location) -> Result<Option<NamedFile>> {
+        match location {
+            Location::Staged { name, .. } => self.find_staged_file(name),
+            Location::Unstaged(path, _) => NamedFile::find_unstaged(path),
+        }
+    }
+
+    /// Returns the file of the member's marker `marker`, unless that name is gone.
+    fn find_marked_member(&self, marker: &Path) -> Result<Option<NamedFile>> {
+        let file = match read_marker(marker)? {
+            None => None,
+            Some(value) if value.is_absolute() => NamedFile::find_unstaged(&value)?,
+            Some(value) => OutputName::from_path(&convert_staged_name(&value))
+                .map_or(Ok(None), |name| self.find_staged_file(&name))?,
+        };
+        Ok(file.filter(|file| marker.ends_with(file.get_marker_name())))
+    }
+
+    fn find_member(&self, file: Option<NamedFile>) -> Result<Option<Member>> {
+        let Some(file) = file else { return Ok(None) };
+        let Some((group, revision)) = self.read_revision(&file.get_revision_name())? else {
             return Ok(None);
         };
         // The kernel can give the inode number of a removed input to another file.
-        if read_marker(&get_member_path(&group, id, name))?.is_none() {
+        if read_marker(&group.join(file.get_marker_name()))?.is_none() {
             return Ok(None);
         }
-        let is_written = !revision.is_some_and(|it| it.matches(&entry.metadata));
-        Ok(Some(Member { entry, id, group, is_written }))
+        let is_written = !revision.is_some_and(|it| it.matches(&file.metadata));
+        Ok(Some(Member { file, group, is_written }))
+    }
+
+    /// Lists the members that exist, of the markers in `directory`.
+    fn list_members(&self, directory: &Path) -> Result<Vec<Member>> {
+        let markers = list_directory(directory)?.into_iter();
+        let members = markers.map(|marker| self.find_member(self.find_marked_member(&marker)?));
+        members.filter_map(Result::transpose).collect()
+    }
+
+    /// Adds `file`, which has the content of the other members, to `group`.
+    fn add_member(&self, group: &Path, file: &NamedFile) -> Result<()> {
+        self.create_marker(&group.join(file.get_marker_name()), file.get_marker_value())?;
+        self.write_revision(group, file)
+    }
+
+    fn remove_member_markers(&self, group: &Path, marker_name: &Path) -> Result<()> {
+        remove_file_if_present(&group.with_extension(WRITTEN_EXTENSION).join(marker_name))?;
+        remove_file_if_present(&group.join(marker_name))
+    }
+
+    /// Lets each later read of another member of `group` check `file`.
+    fn mark_writable(&self, group: &Path, file: &NamedFile) -> Result<()> {
+        let marker = group.with_extension(WRITTEN_EXTENSION).join(file.get_marker_name());
+        self.create_marker(&marker, file.get_marker_value())
+    }
+
+    /// Adds `file`, which is `member` under its next name, to the group. It keeps the descriptors of `member`.
+    fn add_renamed_member(&self, member: &Member, file: &NamedFile) -> Result<()> {
+        let marks = member.group.with_extension(WRITTEN_EXTENSION);
+        if read_marker(&marks.join(member.file.get_marker_name()))?.is_some() {
+            self.mark_writable(&member.group, file)?;
+        }
+        self.create_marker(&member.group.join(file.get_marker_name()), file.get_marker_value())?;
+        match file.get_revision_name() == member.file.get_revision_name() {
+            true => Ok(()),
+            false => self.write_revision(&member.group, file),
+        }
     }
 
     /// Records that the program has made `target` a link to `source`.
     pub fn record_copied_link(&self, source: &Location, target: &Location) -> Result<()> {
         let Some(source_name) = source.get_name() else { return Ok(()) };
-        let member = self.find_member(source_name)?;
-        let generate_group = || self.get_copied_links_path().join(generate_unique_name("group"));
-        let group = member.as_ref().map_or_else(generate_group, |member| member.group.clone());
-        member.map_or(Ok(()), |member| self.check_member(source_name, &member, false))?;
-        if let Some(target) = target.get_name()
-            && self.find_file_id(source_name)?.is_some()
-        {
-            self.replace_identity(target, Some(source_name))?;
-        }
-        for name in [source, target].into_iter().filter_map(Location::get_name) {
-            let Some((entry, id)) = self.find_file_id(name)? else { return Ok(()) };
-            self.create_marker(&get_member_path(&group, id, name), name.to_staged_path())?;
-            self.write_revision(&id.to_string(), &group, &entry.metadata)?;
-        }
-        let Location::Unstaged(path, _) = target else { return Ok(()) };
-        let file = find_metadata(path)?.filter(Metadata::is_file);
-        let Some((name, file)) = OutputName::from_path(path).zip(file) else { return Ok(()) };
-        self.create_marker(&get_member_path(&group, file.ino(), &name), path)?;
-        self.write_revision(&format!("{UNSTAGED_DIRECTORY}/{}", file.ino()), &group, &file)
+        let Some(file) = self.find_staged_file(source_name)? else { return Ok(()) };
+        let group = match self.find_member(self.find_staged_file(source_name)?)? {
+            Some(member) => self.check_written_member(&member).map(|()| member.group)?,
+            None => {
+                let group = self.get_copied_links_path().join(generate_unique_name("group"));
+                // It can be open already.
+                self.mark_writable(&group, &file).map(|()| group)?
+            }
+        };
+        target.get_name().map_or(Ok(()), |name| self.replace_identity(name, Some(source_name)))?;
+        self.add_member(&group, &file)?;
+        self.find_named_file(target)?.map_or(Ok(()), |file| self.add_member(&group, &file))
     }
 
-    fn write_revision(&self, marker_name: &str, group: &Path, file: &Metadata) -> Result<()> {
-        let revision = Revision::from_metadata(file).format();
+    fn write_revision(&self, group: &Path, file: &NamedFile) -> Result<()> {
+        let revision = Revision::from_metadata(&file.metadata).format();
         let value = format!("{} {revision}", group.file_name().unwrap_or_default().display());
-        self.swap_marker(&self.get_copied_links_path().join(marker_name), value.as_ref())
+        self.swap_marker(
+            &self.get_copied_links_path().join(file.get_revision_name()),
+            value.as_ref(),
+        )
     }
 
     /// Returns the group in the marker `marker_name` of [`Self::write_revision`], and the revision.
-    fn read_revision(&self, marker_name: &Path) -> Result<Option<(PathBuf, Option<Revision>)>> {
+    fn read_revision(&self, marker_name: &str) -> Result<Option<(PathBuf, Option<Revision>)>> {
         let value = read_marker(&self.get_copied_links_path().join(marker_name))?;
         let fields = value.as_ref().and_then(|it| it.to_str()?.split_once(' '));
         Ok(fields
@@ -108,102 +229,168 @@ impl Workspace {
 
     /// Returns whether the program has linked `name` while that had the identity `id`.
     pub fn is_link_member(&self, name: &OutputName, id: u64) -> Result<bool> {
-        let Some((group, _)) = self.read_revision(id.to_string().as_ref())? else {
-            return Ok(false);
-        };
-        Ok(read_marker(&get_member_path(&group, id, name))?.is_some())
+        let Some((group, _)) = self.read_revision(&id.to_string())? else { return Ok(false) };
+        Ok(read_marker(&group.join(format_marker_name(id, name)))?.is_some())
     }
 
-    /// Lists the staged members of `group` that exist.
-    fn list_members(&self, group: &Path) -> Result<Vec<(OutputName, Member)>> {
-        let mut members = Vec::new();
-        for marker in list_directory(group)? {
-            if let Some(value) = read_marker(&marker)?.filter(|value| value.is_relative())
-                && let Some(name) = OutputName::from_path(&convert_staged_name(&value))
-                && let Some(member) = self.find_member(&name)?
-                && get_member_path(&member.group, member.id, &name) == marker
+    /// Runs before a rank makes `call`. Follows the opens of all members, and the names of the unstaged ones.
+    pub fn check_copied_link_call(
+        &mut self,
+        call: &PathCall,
+        LocatedCall { source, target }: &LocatedCall,
+        may_use_files: bool,
+    ) -> Result<()> {
+        let is_unstaged = |location: &Location| location.get_name().is_none();
+        let source = source.as_ref().map(|it| &it.location);
+        let is_relevant = match call {
+            PathCall::Open { .. } => {
+                is_unstaged(&target.location)
+                    || target.entry.as_ref().is_some_and(|entry| entry.metadata.is_file())
+            }
+            PathCall::Rename { .. } | PathCall::RemoveFile { .. } => {
+                is_unstaged(&target.location) || source.is_some_and(is_unstaged)
+            }
+            _ => false,
+        };
+        if !is_relevant || !self.has_copied_links()? {
+            return Ok(());
+        }
+        let find_member = |this: &Self, location: &Location| {
+            // Only the caller may be unable to reach an unstaged path, and it then gets that error.
+            let file = match location {
+                Location::Unstaged(path, _) => path
+                    .symlink_metadata()
+                    .ok()
+                    .and_then(|it| NamedFile::from_unstaged_path(path, it)),
+                _ => this.find_named_file(location)?,
+            };
+            match this.find_member(file)? {
+                Some(_) if !may_use_files => Err(OutputError::Frozen),
+                member => Ok(member),
+            }
+        };
+        if let PathCall::Open { flags, .. } = *call {
+            let member = find_member(self, &target.location)?;
+            return member.map_or(Ok(()), |member| self.check_open(&member, flags as i32));
+        }
+        // An image installs the content that the file had at the cut.
+        if matches!(source, Some(Location::Unstaged(path, _)) if is_restored_file(path)) {
+            return Ok(());
+        }
+        let find_unstaged = |location: Option<&Location>| {
+            location.filter(|it| is_unstaged(it)).map_or(Ok(None), |it| find_member(self, it))
+        };
+        let (moved, removed) = (find_unstaged(source)?, find_unstaged(Some(&target.location))?);
+        // The rename of a file to one of its own names changes nothing.
+        if let Some(member) = removed
+            && moved.as_ref().is_none_or(|moved| moved.file.id != member.file.id)
+        {
+            self.release_member(&member)?;
+            // The next file of that name can get the inode number within one tick of the clock.
+            self.remove_member_markers(&member.group, member.file.get_marker_name().as_ref())?;
+        }
+        let Some(member) = moved else { return Ok(()) };
+        self.check_written_member(&member)?;
+        let NamedFile { path, metadata, .. } = &member.file;
+        let file = match (&target.location, call) {
+            (Location::Unstaged(path, _), _) => {
+                NamedFile::from_unstaged_path(path, metadata.clone())
+            }
+            // See `adopt_inode`.
+            (Location::Staged { name, .. }, &PathCall::Rename { source_inode: id @ 1.., .. }) => {
+                let (name, path, metadata) = (name.clone(), path.clone(), metadata.clone());
+                Some(NamedFile { name, layer: Some(Layer::Staged), path, metadata, id })
+            }
+            _ => None,
+        };
+        file.map_or(Ok(()), |file| self.add_renamed_member(&member, &file))
+    }
+
+    /// Fails if the program is about to read `member`, which lacks a write through another name of its group.
+    fn check_open(&self, member: &Member, flags: i32) -> Result<()> {
+        // A repeated initialization sees earlier versions.
+        if flags & (libc::O_WRONLY | libc::O_TRUNC | libc::O_PATH) == 0
+            && !self.initialization.is_repeating
+        {
+            let others = self.list_members(&member.group.with_extension(WRITTEN_EXTENSION))?;
+            for other in
+                others.iter().filter(|it| it.is_written && it.file.name != member.file.name)
             {
-                members.push((name, member));
+                self.compare_members(
+                    &other.file,
+                    &member.group.join(member.file.get_marker_name()),
+                )?;
             }
         }
-        Ok(members)
-    }
-
-    /// Fails if `name`, which the program is about to read, lacks a write through another name of its group.
-    pub fn check_copied_link_read(&self, name: &OutputName) -> Result<()> {
-        // A repeated initialization sees earlier versions.
-        if self.initialization.is_repeating
-            || find_metadata(&self.get_copied_links_path())?.is_none()
-        {
-            return Ok(());
-        }
-        let Some(member) = self.find_member(name)?.filter(|it| !it.is_written) else {
-            return Ok(());
-        };
-        let members = self.list_members(&member.group)?;
-        members.iter().try_for_each(|(name, member)| self.check_member(name, member, false))
+        if is_write_open(flags) { self.mark_writable(&member.group, &member.file) } else { Ok(()) }
     }
 
     /// Fails if the program has written the unstaged name of a group whose staged names lack that write.
     pub fn check_unstaged_links(&self) -> Result<()> {
+        let mut markers_by_group = BTreeMap::<_, BTreeMap<_, _>>::new();
         for path in list_directory(&self.get_copied_links_path().join(UNSTAGED_DIRECTORY))? {
-            let inode = path.file_name().unwrap_or_default().to_string_lossy();
-            let marker_name = format!("{UNSTAGED_DIRECTORY}/{inode}");
-            let revision = self.read_revision(marker_name.as_ref())?;
-            let Some((group, revision)) = revision.filter(|_| inode.parse::<u64>().is_ok()) else {
-                continue;
-            };
-            let mut file = None;
-            for marker in list_directory(&group)? {
-                if let Some(value) = read_marker(&marker)?.filter(|value| value.is_absolute()) {
-                    file =
-                        file.or(find_metadata(&value)?.filter(|it| it.ino().to_string() == inode));
+            if let Some(id) = path.file_name().and_then(|name| name.to_str()?.parse::<u64>().ok())
+                && let Some((group, _)) =
+                    self.read_revision(&format!("{UNSTAGED_DIRECTORY}/{id}"))?
+            {
+                markers_by_group.entry(group).or_default().insert(id, path);
+            }
+        }
+        for (group, mut unused_markers) in markers_by_group {
+            for member in self.list_members(&group)?.iter().filter(|it| it.file.layer.is_none()) {
+                unused_markers.remove(&member.file.id);
+                if member.is_written {
+                    self.check_member(member, false)?;
+                    self.write_revision(&group, &member.file)?;
                 }
             }
-            match file {
-                None => remove_file_if_present(&path)?,
-                Some(file) if revision.is_some_and(|revision| revision.matches(&file)) => {}
-                Some(file) => {
-                    for (name, member) in self.list_members(&group)? {
-                        self.check_member(&name, &Member { is_written: true, ..member }, false)?;
-                    }
-                    self.write_revision(&marker_name, &group, &file)?;
-                }
-            }
+            unused_markers.values().try_for_each(|path| remove_file_if_present(path))?;
         }
         Ok(())
     }
 
-    /// Gives the working copy of `member`, which the program removes while it can still write it, to another name
-    /// of its group. `name` gets the equal copy of that.
-    fn transfer_open_copy(&mut self, name: &OutputName, member: &Member) -> Result<()> {
-        let process_ids = [self.journal_writer.process_id];
-        if member.entry.layer != Layer::Staged
-            || !is_open_for_writing(&member.entry.path, &process_ids)?
+    /// Call it before the program removes `member`. If it can still write that file, another name of the
+    /// group gets the working copy, or else the seals watch it.
+    fn release_member(&mut self, member: &Member) -> Result<()> {
+        self.check_written_member(member)?;
+        let NamedFile { name, layer, path, .. } = &member.file;
+        if layer.is_some_and(|layer| layer != Layer::Staged)
+            || !is_open_for_writing(path, &[self.journal_writer.process_id])?
         {
             return Ok(());
         }
-        for (other, Member { is_written, .. }) in self.list_members(&member.group)? {
-            // Its own writers need its copy.
-            let Some(entry) = self.find_current_entry(&other)? else { continue };
-            if other == *name
-                || is_written && !member.is_written
-                || entry.layer == Layer::Staged && is_open_for_writing(&entry.path, &process_ids)?
-                || self.find_linked_file(&other, &entry)?.is_some()
-            {
-                continue;
+        let mut others = self.list_members(&member.group)?;
+        others.retain(|other| other.file.name != *name);
+        for other in &others {
+            if layer.is_some() && self.transfer_open_copy(member, other)? {
+                // The descriptors of the remaining names are those of any two members.
+                return Ok(());
             }
-            self.record_access(&other, Access::Write)?;
-            let path = self.copy_up(&other, &entry, true)?;
-            self.record_change(&other, Access::Write, NameEvent::Open)?;
-            self.add_open_event(&other, Some(&entry.metadata))?;
-            self.record_rename(member.entry.metadata.ino(), other.as_path())?;
-            let link = self.find_staging_directory(&path)?.join(generate_unique_name("copy"));
-            fs::hard_link(&path, &link).context("create", &link)?;
-            replace_working_copy(&member.entry.path, &path)?;
-            return rename_path(&link, &member.entry.path);
         }
-        Ok(())
+        others.first().map_or(Ok(()), |other| self.watch_removed_link(path, name, &other.file.name))
+    }
+
+    /// Gives the working copy of `member` to `other`, and `member` the equal copy of that. Returns `false`
+    /// if `other` needs its own.
+    fn transfer_open_copy(&mut self, member: &Member, other: &Member) -> Result<bool> {
+        let name = &other.file.name;
+        if other.file.layer.is_none() || other.is_written && !member.is_written {
+            return Ok(false);
+        }
+        let Some(entry) = self.find_current_entry(name)? else { return Ok(false) };
+        if self.is_entry_open(&entry)? || self.find_linked_file(name, &entry)?.is_some() {
+            return Ok(false);
+        }
+        self.mark_writable(&other.group, &other.file)?;
+        self.record_access(name, Access::Write)?;
+        let path = self.copy_up(name, &entry, true)?;
+        self.record_change(name, Access::Write, NameEvent::Open)?;
+        self.add_open_event(name, Some(&entry.metadata))?;
+        self.record_rename(member.file.metadata.ino(), name.as_path())?;
+        let link = self.find_staging_directory(&path)?.join(generate_unique_name("copy"));
+        fs::hard_link(&path, &link).context("create", &link)?;
+        replace_working_copy(&member.file.path, &path)?;
+        rename_path(&link, &member.file.path).map(|()| true)
     }
 
     /// Call it before `name` is removed or replaced, or is renamed to `target`.
@@ -212,96 +399,75 @@ impl Workspace {
         name: &OutputName,
         target: Option<&Location>,
     ) -> Result<()> {
-        if find_metadata(&self.get_copied_links_path())?.is_none() {
+        if !self.has_copied_links()? {
             return Ok(());
         }
-        let Some(member) = self.find_member(name)? else { return Ok(()) };
-        match target.and_then(Location::get_name) {
-            Some(target) => {
-                let path = get_member_path(&member.group, member.id, target);
-                self.create_marker(&path, target.to_staged_path())
+        let Some(member) = self.find_member(self.find_staged_file(name)?)? else { return Ok(()) };
+        let metadata = member.file.metadata.clone();
+        let file = match target {
+            None => return self.release_member(&member),
+            Some(Location::Staged { name, .. }) => {
+                let path = member.file.path.clone();
+                Some(NamedFile { name: name.clone(), path, metadata, ..member.file })
             }
-            None if target.is_some() => self.check_member(name, &member, false),
-            None => {
-                self.check_member(name, &member, false)?;
-                self.transfer_open_copy(name, &member)
+            Some(Location::Unstaged(path, _)) => {
+                self.check_written_member(&member)?;
+                NamedFile::from_unstaged_path(path, metadata)
             }
-        }
+        };
+        file.map_or(Ok(()), |file| self.add_renamed_member(&member, &file))
     }
 
-    /// Fails if one of `changes` has made a file differ from another name of its group.
+    /// Fails if one of `changes` has made a file differ from another name of its group. A change can have
+    /// kept the length, and have restored the time.
     pub fn check_copied_links(&self, changes: &[Change]) -> Result<()> {
-        if changes.is_empty() || find_metadata(&self.get_copied_links_path())?.is_none() {
+        if changes.is_empty() || !self.has_copied_links()? {
             return Ok(());
         }
+        // Equality is transitive, so one member stands for its group. The message names it as written.
+        let mut members_by_group = BTreeMap::<_, Member>::new();
         for Change { name, .. } in changes.iter().filter(|it| it.kind.get_content().is_some()) {
-            self.find_member(name)?
-                .map_or(Ok(()), |member| self.check_member(name, &member, true))?;
+            if let Some(member) = self.find_member(self.find_staged_file(name)?)?
+                && (member.is_written || !members_by_group.contains_key(&member.group))
+            {
+                members_by_group.insert(member.group.clone(), member);
+            }
         }
-        Ok(())
+        members_by_group.values().try_for_each(|member| self.check_member(member, true))
+    }
+
+    fn check_written_member(&self, member: &Member) -> Result<()> {
+        if member.is_written { self.check_member(member, false) } else { Ok(()) }
     }
 
     /// Only with `is_sealing` is no rename in progress, so that an absent name can leave the group.
-    fn check_member(&self, name: &OutputName, member: &Member, is_sealing: bool) -> Result<()> {
-        // A sealed change can have kept the length, and have restored the time.
-        if !member.is_written && !is_sealing {
-            return Ok(());
-        }
-        let own_marker = get_member_path(&member.group, member.id, name);
-        for marker in list_directory(&member.group)?.into_iter().filter(|it| *it != own_marker) {
-            let Some(value) = read_marker(&marker)? else { continue };
-            let Some(path) = self.find_member_path(&marker, &value)? else {
-                if is_sealing {
-                    remove_file_if_present(&marker)?;
-                }
-                continue;
-            };
-            // Another worker can evict that working copy meanwhile, and then it is published.
-            let compare = |path: &Path| {
-                let result = path.metadata().and_then(|other| {
-                    Ok(other.len() == member.entry.metadata.len()
-                        && compare_files(&member.entry.path, path)?)
-                });
-                result.tolerate(ErrorKind::NotFound).context("read", path)
-            };
-            let is_equal = match compare(&path)? {
-                None => self
-                    .find_member_path(&marker, &value)?
-                    .map_or(Ok(None), |path| compare(&path))?,
-                is_equal => is_equal,
-            };
-            if is_equal == Some(false) {
-                return Err(OutputError::Unprotected(format!(
-                    "the program has written \"{name}\" after it had made the hard link between that and \
-                     \"{}\"; respare makes such a link as a copy, which would miss the write; use a symbolic \
-                     link or a copy, or make the link before the job",
-                    convert_staged_name(&value).display()
-                )));
+    fn check_member(&self, Member { file, group, .. }: &Member, is_sealing: bool) -> Result<()> {
+        for marker in list_directory(group)? {
+            if !marker.ends_with(file.get_marker_name())
+                && !self.compare_members(file, &marker)?
+                && is_sealing
+            {
+                self.remove_member_markers(group, marker.file_name().unwrap_or_default().as_ref())?;
             }
         }
         Ok(())
     }
 
-    /// Returns where the content of the member with `marker` and its `value` is, unless that name is gone.
-    fn find_member_path(&self, marker: &Path, value: &Path) -> Result<Option<PathBuf>> {
-        let Some(name) = OutputName::from_path(&convert_staged_name(value)) else {
-            return Ok(None);
-        };
-        let file = match value.is_absolute() {
-            true => find_inode(value)?.map(|inode| (value.to_owned(), inode)),
-            false => self.find_file_id(&name)?.map(|(entry, id)| (entry.path, id)),
-        };
-        let group = marker.parent().unwrap_or(marker);
-        Ok(file
-            .filter(|(_, id)| get_member_path(group, *id, &name) == marker)
-            .map(|(path, _)| path))
+    /// Fails if the member with `marker` differs from `file`. Returns whether it exists.
+    fn compare_members(&self, file: &NamedFile, marker: &Path) -> Result<bool> {
+        // Another worker can evict that working copy meanwhile, and then it is published.
+        for _ in 0..2 {
+            let Some(other) = self.find_marked_member(marker)? else { return Ok(false) };
+            let result = match other.metadata.len() == file.metadata.len() {
+                true => compare_files(&file.path, &other.path),
+                false => Ok(false),
+            };
+            match result.tolerate(ErrorKind::NotFound).context("read", &other.path)? {
+                Some(false) => return Err(report_missed_write(&file.name, &other.name)),
+                Some(true) => break,
+                None => {}
+            }
+        }
+        Ok(true)
     }
-}
-
-fn find_inode(path: &Path) -> Result<Option<u64>> {
-    Ok(find_metadata(path)?.filter(|file| file.is_file()).map(|file| file.ino()))
-}
-
-fn get_member_path(group: &Path, id: u64, name: &OutputName) -> PathBuf {
-    group.join(format!("{id}-{}", name.compute_key()))
 }

@@ -97,6 +97,7 @@ impl Workspace {
                 self.move_tree(&child, &moved)?;
                 continue;
             }
+            self.follow_split_link(&child, &moved)?;
             let [child, moved] =
                 [child, moved].map(|name| Location::Staged { name, is_in_output_directory: false });
             self.move_entry(&child, &moved, false)?;

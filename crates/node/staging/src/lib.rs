@@ -54,6 +54,7 @@ mod path_suffix;
 mod published_entries;
 mod read_only_directories;
 mod readers;
+mod removed_links;
 mod renamed_inputs;
 mod rounds;
 mod sealed_copies;

@@ -33,6 +33,8 @@ const RETENTION_TIME: Duration = Duration::from_secs(30);
 const SUPERSEDED_RETENTION_TIME: Duration = Duration::from_secs(2);
 /// Between two rounds, views are released after this many new inodes, which pays for the search of holders.
 const RELEASE_INODE_COUNT: usize = 20_000;
+/// Requests a view that no other process gets, and therefore none has locked. `open` ignores this flag.
+const PRIVATE_VIEW_FLAG: i32 = libc::O_ASYNC;
 /// Only the type of an entry matters, and tmpfs allocates a page for a long target.
 const LINK_TARGET: &str = "/nonexistent";
 
@@ -121,18 +123,24 @@ fn list_held_paths(process_id: u32) -> io::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// Lists the entries of `directory` in which any process has a descriptor or its working directory. A child
-/// that the agent does not know can have inherited either.
-fn list_held_roots(directory: &Path) -> io::Result<HashSet<PathBuf>> {
-    let mut roots = HashSet::new();
+/// Lists the paths of the descriptors and the working directories of all processes. A child that the agent
+/// does not know can have inherited either.
+pub fn list_paths_of_all_processes() -> io::Result<HashSet<PathBuf>> {
+    let mut paths = HashSet::new();
     for entry in fs::read_dir("/proc")? {
         let name = entry?.file_name();
         let Some(process_id) = name.to_str().and_then(|it| it.parse().ok()) else { continue };
-        let paths = tolerate_inaccessible_process(list_held_paths(process_id))?;
-        let paths = paths.iter().flatten().flat_map(|path| path.strip_prefix(directory));
-        roots.extend(paths.filter_map(|path| Some(directory.join(path.iter().next()?))));
+        let held_paths = tolerate_inaccessible_process(list_held_paths(process_id))?;
+        paths.extend(held_paths.into_iter().flatten());
     }
-    Ok(roots)
+    Ok(paths)
+}
+
+/// Lists the entries of `directory` that any process holds.
+fn list_held_roots(directory: &Path) -> io::Result<HashSet<PathBuf>> {
+    let paths = list_paths_of_all_processes()?;
+    let paths = paths.iter().flat_map(|path| path.strip_prefix(directory));
+    Ok(paths.filter_map(|path| Some(directory.join(path.iter().next()?))).collect())
 }
 
 impl Listings {
@@ -198,7 +206,8 @@ impl Workspace {
             (flags & libc::O_PATH == 0).then(|| self.list_view_entries(name, hides_inputs));
         let (entries, listings) = (entries.transpose()?, &mut self.listings);
         let (mut old_entries, worker_index) = (Entries::new(), self.worker_index);
-        let mut root = listings.current_roots.get(&key).cloned();
+        let is_private = flags & PRIVATE_VIEW_FLAG != 0;
+        let mut root = listings.current_roots.get(&key).filter(|_| !is_private).cloned();
         if let Some((view, entries)) = root.as_deref().map(get_view).zip(entries.as_ref()) {
             match read_entries(&view)?.filter(|old| can_extend_view(old, entries)) {
                 Some(old) => old_entries = old,
@@ -215,7 +224,7 @@ impl Workspace {
             .and_then(|()| entries.map_or(Ok(0), |it| write_entries(&view, &old_entries, &it)));
         listings.request_times.insert(root.clone(), Instant::now());
         listings.requested_roots.insert(self.journal_writer.process_id, root.clone());
-        listings.current_roots.insert(key, root);
+        listings.current_roots.extend((!is_private).then_some((key, root)));
         listings.new_inode_count += result.context("create the entries of", &view)?;
         Ok(view)
     }

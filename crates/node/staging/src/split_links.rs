@@ -20,7 +20,7 @@ use respare_coding::compute_checksum;
 use respare_output_client::open_files::HIDDEN_DIRECTORY;
 use respare_output_client::protocol::{PathCall, Reply};
 use respare_publisher::directory::{
-    list_directory, read_marker, remove_file_if_present, remove_tree_if_present,
+    find_metadata, list_directory, read_marker, remove_file_if_present, remove_tree_if_present,
 };
 use respare_publisher::error::{OutputError, Result};
 use respare_publisher::name::OutputName;
@@ -93,11 +93,12 @@ impl Workspace {
 
     /// Runs before a rank makes `call`. Returns the reply to an open that may only read such a file.
     pub fn check_split_links(
-        &self,
+        &mut self,
         call: &PathCall,
-        LocatedCall { source, target }: &LocatedCall,
+        located @ LocatedCall { source, target }: &LocatedCall,
         may_use_files: bool,
     ) -> Result<Option<Reply>> {
+        self.check_copied_link_call(call, located, may_use_files)?;
         let is_write = match *call {
             PathCall::Open { flags, .. } => {
                 is_write_open(flags as i32) && flags as i32 & libc::O_EXCL == 0
@@ -105,13 +106,6 @@ impl Workspace {
             PathCall::ChangeInput { .. } => true,
             _ => false,
         };
-        if let (&PathCall::Open { flags, .. }, Some(name), Some(entry)) =
-            (call, target.location.get_name(), &target.entry)
-            && flags as i32 & (libc::O_WRONLY | libc::O_TRUNC | libc::O_PATH) == 0
-            && entry.metadata.is_file()
-        {
-            self.check_copied_link_read(name)?;
-        }
         let is_unstaged = target.location.get_name().is_none();
         let is_relevant = is_write && (is_unstaged || target.entry.is_some())
             || matches!(call, PathCall::Rename { .. })
@@ -177,6 +171,20 @@ impl Workspace {
             self.create_marker(&get_marker_path(&group, UNSTAGED_NAME, path), path)?;
         }
         self.create_marker(&get_marker_path(&group, STAGED_NAME, name.as_path()), name.as_path())
+    }
+
+    /// Runs before the rename of a directory moves its file `source` to `target`.
+    pub fn follow_split_link(&self, source: &OutputName, target: &OutputName) -> Result<()> {
+        let directory = self.directory.staging.join(SPLIT_LINKS_DIRECTORY);
+        if find_metadata(&directory)?.is_none() {
+            return Ok(());
+        }
+        let group = directory.join(self.assign_identity(source)?.inode.to_string());
+        let get_path = |name: &OutputName| get_marker_path(&group, STAGED_NAME, name.as_path());
+        match read_marker(&get_path(source))? {
+            Some(_) => self.create_marker(&get_path(target), target.as_path()),
+            None => Ok(()),
+        }
     }
 
     /// Adds `location` to `group` if it is a name of the original that the search has missed, or a later one.

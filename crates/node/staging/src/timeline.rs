@@ -248,9 +248,9 @@ impl Timeline {
         if self.resumed_epoch.is_some() {
             self.workspace.check_moved_files()?;
         }
-        self.workspace.mark_held_orphans(&Vec::from_iter(
-            clients.values().flat_map(Client::iterate_process_ids),
-        ))?;
+        let process_ids = Vec::from_iter(clients.values().flat_map(Client::iterate_process_ids));
+        self.workspace.check_removed_links(&process_ids)?;
+        self.workspace.mark_held_orphans(&process_ids)?;
         let written = usages.iter().filter(|(_, usage)| usage.access != Access::Read);
         self.open_accesses = written.map(|(name, usage)| (name.clone(), usage.access)).collect();
         for (name, &access) in &self.workspace.accesses {

@@ -59,6 +59,7 @@ use crate::listings::Listings;
 use crate::location::UnstagedDirectories;
 use crate::name_locks::hold_original;
 use crate::read_only_directories::change_staged_entry;
+use crate::removed_links::RemovedLink;
 use crate::segments::SegmentState;
 
 const WHITEOUT_SUFFIX: &str = "removed";
@@ -129,6 +130,7 @@ pub struct Workspace {
     pub renamed_inputs: Mutex<HashMap<(PathBuf, u64), OutputName>>,
     /// The inode numbers of the orphans that local processes hold; see `held_orphans.rs`.
     pub held_orphans: BTreeSet<u64>,
+    pub removed_links: Vec<RemovedLink>,
     pub directory_handles: DirectoryHandles,
     pub listings: Listings,
     pub held_locks: Mutex<BTreeSet<PathBuf>>,
@@ -154,6 +156,7 @@ impl Workspace {
             accesses: BTreeMap::new(),
             recorded_input_directories: BTreeSet::new(),
             held_orphans: BTreeSet::new(),
+            removed_links: Vec::new(),
             histories: Histories::default(),
             journal_writer: JournalWriter::default(),
             initialization: Initialization::default(),

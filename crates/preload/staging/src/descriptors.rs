@@ -8,7 +8,7 @@ use respare_interpose::{ByteString, Errno, PathBuffer, SavedErrno, parse_number}
 use crate::agent::{CallKind, Message, resolve_call};
 use crate::call_state::ForwardedCall;
 use crate::environment::has_agent;
-use crate::file_locks::replace_locked_descriptor;
+use crate::file_locks::{replace_locked_descriptor, transfer_listing_lock};
 use crate::identity::{self, FileId};
 use crate::kernel::{self, OwnedDescriptor, check_result};
 use crate::locations::is_staging_path;
@@ -61,6 +61,25 @@ pub(crate) fn move_readers(
         }
         Ok(())
     })
+}
+
+/// Moves the listing `descriptor`, which is at its start, to the private view `path`. Its duplicates move too,
+/// so that they still share one lock.
+pub(crate) fn move_locked_listing(descriptor: c_int, path: &CStr, staged_id: FileId) -> Result<()> {
+    let copy = OwnedDescriptor::open_path(path, O_RDONLY)?;
+    let read_id = |number| kernel::read_status(number).map(|it| (it.st_dev, it.st_ino)).ok();
+    let move_to_copy = |number| {
+        replace_locked_descriptor(number, copy.get_number())
+            .map(|()| identity::keep_identity(number, Some(staged_id)))
+    };
+    transfer_listing_lock(descriptor, copy.get_number())?;
+    let (id, mut result) = (read_id(descriptor), Ok(()));
+    visit_descriptors(|other| {
+        if other != descriptor && read_id(other) == id && is_duplicate(descriptor, other) {
+            result = result.and(move_to_copy(other));
+        }
+    });
+    move_to_copy(descriptor).and(result)
 }
 
 /// Call it after an open of `path` or of the path in `message` has returned `descriptor`, which can be -1.

@@ -33,6 +33,7 @@ enum LockCall {
     Test,
     ResolveConflict,
     ExtendBlocking,
+    Transfer,
 }
 
 /// The variants of `LockKind` in `file_lock.rs`.
@@ -277,6 +278,27 @@ impl LockRequest {
         }
         Ok(result)
     }
+}
+
+#[inline(never)]
+pub(crate) fn has_locks(descriptor: c_int) -> bool {
+    let mut details = Details::new();
+    read_details(descriptor, &mut details);
+    details.contains_text(b"lock:")
+}
+
+/// Gives `copy`, a private view, the `flock` of the listing `descriptor`. The agent's lock passes to it
+/// without a release.
+#[inline(never)]
+pub(crate) fn transfer_listing_lock(descriptor: c_int, copy: c_int) -> Result<()> {
+    let mut details = Details::new();
+    read_details(descriptor, &mut details);
+    let Some(lock) = list_locks(&details, LockKind::Flock).next() else { return Ok(()) };
+    LockRequest { descriptor: copy, kind: LockKind::Flock, lock }.apply_lock(false)?;
+    let fields = [copy as u64, LockCall::Transfer as u64, descriptor as u64];
+    // After a refusal, the process that has taken the lock keeps it.
+    let _ = Message::new().send_lock_call(&fields);
+    Ok(())
 }
 
 /// Like `dup2`, but keeps the descriptor's close-on-exec flag, and takes its locks again.

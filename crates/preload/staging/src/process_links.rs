@@ -38,9 +38,14 @@ pub(crate) fn expand_process_link(
         }
         let _ = kernel::read_link(prefix.as_c_str(), expanded);
     }
-    // The link to a working copy already leads to the right file, and a removed file has no name.
+    // The link to a listing already leads to the right directory, and a removed file has no name. The agent
+    // must see a change of a working copy, which it may have sealed as unchanged.
+    let is_file = || {
+        kernel::read_path_status(prefix.as_c_str())
+            .is_ok_and(|file| kernel::has_type(file.st_mode, libc::S_IFREG))
+    };
     expanded.starts_with(b"/")
-        && !(rest.is_empty() && is_staging_path(expanded))
+        && !(rest.is_empty() && is_staging_path(expanded) && !is_file())
         && !expanded.contains_text(b" (deleted)")
         && expanded.append_text(rest).is_ok()
         && !may_have_process_link(expanded)

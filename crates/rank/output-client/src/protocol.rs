@@ -128,6 +128,8 @@ pub enum LockCall {
     ResolveConflict(Lock),
     /// [`Self::Extend`] after a call that waits for its lock.
     ExtendBlocking,
+    /// [`Self::Extend`] for a private view, which is about to replace the locked listing with this descriptor.
+    Transfer(u32),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -14,7 +14,9 @@ use respare_job_control::JobCommand;
 use respare_supervisor::SupervisorConfig;
 use respare_types::ranks::SnapshotKind;
 use respare_types::{JobId, Layout, NodeId};
-use respare_verify::{Filter, Report, RunError, Settings, kills, run_with_originals, stepping};
+use respare_verify::{
+    Filter, LaunchCopy, Report, RunError, Settings, kills, run_with_originals, stepping,
+};
 
 use crate::console::{print_diagnostic, print_result, report_outcome};
 use crate::host::{HostLoad, divide_host};
@@ -91,9 +93,13 @@ pub fn verify_program(
     let VerifyArguments { ignore_lines, ignore_files, ignore_variables, .. } = arguments;
     let mut filter = Filter::new(ignore_lines, ignore_files, ignore_variables, arguments.strict)?;
     filter.trusts_labels = arguments.trust_labels;
-    let settings =
-        Settings { restore_count: arguments.restores, filter, report_progress: print_diagnostic };
-    match create_report(arguments, matches, &settings) {
+    let settings = Settings {
+        restore_count: arguments.restores,
+        filter,
+        launch_copy: None,
+        report_progress: print_diagnostic,
+    };
+    match create_report(arguments, matches, settings) {
         Ok(report) if report.has_passed() => print_result(&report.to_string()),
         Ok(report) => print_result(&report.to_string()).map(|_| ExitCode::FAILURE),
         Err(RunError::Ended(outcome)) => Ok(report_outcome(&outcome)),
@@ -104,14 +110,30 @@ pub fn verify_program(
 fn create_report(
     arguments: &VerifyArguments,
     matches: &ArgMatches,
-    settings: &Settings,
+    settings: Settings,
 ) -> Result<Report, RunError> {
     let program = arguments.job.validate()?.description;
     let (directory, cleanup) = create_work_directory(arguments.keep.as_deref())?;
     handle_termination_signals(&cleanup)?;
+    let launch_copy = arguments.job.no_stage_relative_paths.then(|| create_launch_copy(&directory));
+    let settings = &Settings { launch_copy: launch_copy.transpose()?, ..settings };
     run_with_originals(&directory, settings, || {
         run_method(arguments, matches, settings, program, &directory)
     })
+}
+
+/// Also makes it the working directory.
+fn create_launch_copy(work_directory: &Path) -> anyhow::Result<LaunchCopy> {
+    let launch_directory = std::env::current_dir()?;
+    print_diagnostic(&format!(
+        "the runs use a copy of {}; a file that they write by an absolute path, or in another directory, \
+         is neither compared nor restored",
+        launch_directory.display()
+    ));
+    let copy = LaunchCopy::create(&launch_directory, work_directory)?;
+    std::env::set_current_dir(copy.get_path())
+        .context("cannot enter the copy of the launch directory")?;
+    Ok(copy)
 }
 
 fn run_method(
@@ -123,7 +145,9 @@ fn run_method(
 ) -> Result<Report, RunError> {
     let options = &arguments.job;
     let stdin = save_stdin(directory).context("cannot save stdin")?;
+    let working_directory = settings.launch_copy.as_ref().map(LaunchCopy::get_path);
     let command = JobCommand {
+        environment: Vec::from_iter(working_directory.iter().map(|it| ("PWD".into(), it.into()))),
         launcher: list_run_arguments(matches)?,
         program: options.command.clone(),
         stdin: stdin.clone(),
@@ -163,6 +187,9 @@ fn run_method(
     config.configure_rank = Some(Arc::new(move |rank, child| {
         configure_rank.iter().for_each(|configure| configure(rank, child));
         child.command.env(VERIFY_VARIABLE, &directory);
+        if let Some(path) = &working_directory {
+            child.command.env("PWD", path);
+        }
     }));
     stepping::verify_program(config, settings)
 }

@@ -12,9 +12,7 @@ use respare_types::event::Outcome;
 use respare_types::ranks::SnapshotKind;
 
 use crate::compare::compare_outputs;
-use crate::outside_files::{
-    WRITE_LOG_VARIABLE, WriteLog, finish_capture, restore_originals, start_capture,
-};
+use crate::outside_files::{WRITE_LOG_VARIABLE, WriteLog, finish_capture, start_capture};
 use crate::report::{Problem, Report};
 use crate::{MAX_REPETITION_COUNT, MAX_STDERR_LINE_COUNT, RunError, Settings};
 
@@ -60,7 +58,7 @@ impl<'a> Runner<'a> {
         let mut job = start_captured_job(self.command.clone(), &output_directory)?;
         let record = job.wait_for_event(Duration::MAX, |event| get_snapshot_kind(event).is_some());
         drop(job);
-        restore_originals(&output_directory)?;
+        finish_capture(&output_directory, self.settings)?;
         // The caller's cleanup removes what a read-only directory of the program keeps.
         _ = fs::remove_dir_all(output_directory);
         Ok(record.ok().and_then(|record| get_snapshot_kind(&record.event)))
@@ -157,7 +155,7 @@ impl<'a> Runner<'a> {
         inject_faults(&mut job)?;
         let result = job.wait(Duration::MAX)?;
         let output_directory = self.directory.join(format!("{}-{kind}", self.run_count));
-        finish_capture(&current_directory)?;
+        finish_capture(&current_directory, self.settings)?;
         fs::rename(current_directory, &output_directory)?;
         fs::write(output_directory.with_extension("stderr"), &result.stderr)
             .with_context(|| format!("cannot write to {}", self.directory.display()))?;

@@ -8,12 +8,14 @@
 
 mod compare;
 pub mod kills;
+mod launch_copy;
 mod outside_files;
 mod report;
 mod run_error;
 pub mod stepping;
 
 pub use compare::Filter;
+pub use launch_copy::LaunchCopy;
 pub use outside_files::{finish_originals, run_with_originals};
 pub use report::Report;
 pub use run_error::RunError;
@@ -27,6 +29,8 @@ pub struct Settings {
     /// The restores that are spread over the run.
     pub restore_count: u32,
     pub filter: Filter,
+    /// The working directory of runs whose relative paths are not staged.
+    pub launch_copy: Option<LaunchCopy>,
     /// Receives one line before each run, and the warnings of the ranks.
     pub report_progress: fn(&str),
 }

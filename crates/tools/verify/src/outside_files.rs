@@ -18,7 +18,7 @@ use crate::{Report, RunError, Settings};
 /// The preloaded library appends the path of each unstaged write to this file.
 pub const WRITE_LOG_VARIABLE: &str = "RESPARE_WRITE_LOG";
 /// The directory in a run's output with the files that it wrote outside the launch directory.
-const OUTSIDE_DIRECTORY_NAME: &str = "(outside)";
+pub const OUTSIDE_DIRECTORY_NAME: &str = "(outside)";
 
 /// Lets a job publish all of its files in `output_directory`, wherever the program writes them. So every
 /// run has the same inputs, and none changes the user's files.
@@ -65,20 +65,20 @@ pub fn finish_originals(directory: &Path, report_progress: fn(&str)) -> anyhow::
 }
 
 /// Undoes what the run with `output_directory` has done to the user's unstaged files.
-pub fn restore_originals(output_directory: &Path) -> anyhow::Result<()> {
+fn restore_originals(output_directory: &Path) -> anyhow::Result<()> {
     remove_undo_logs(output_directory);
     let originals = Originals::find(&output_directory.join(".."))?;
     Ok(originals.map_or(Ok(()), |originals| originals.restore_paths())?)
 }
 
 /// Moves the captured files to where the comparison finds them.
-pub fn finish_capture(output_directory: &Path) -> anyhow::Result<()> {
+pub fn finish_capture(output_directory: &Path, settings: &Settings) -> anyhow::Result<()> {
     restore_originals(output_directory)?;
     let captured = get_capture_path(output_directory);
     if captured.read_dir()?.next().is_some() {
         fs::rename(captured, output_directory.join(OUTSIDE_DIRECTORY_NAME))?;
     }
-    Ok(())
+    settings.launch_copy.iter().try_for_each(|copy| copy.finish_run(output_directory))
 }
 
 pub struct WriteLog {

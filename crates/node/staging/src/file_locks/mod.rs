@@ -180,6 +180,13 @@ impl LockTable {
                 self.start_polling()?;
                 result.map(|name| (Reply::Done, name))
             }
+            LockCall::Transfer(source) => {
+                let source = ProcessDescriptor { number: source as i32, ..descriptor };
+                self.transfer_entry(source, descriptor);
+                let result = self.extend_locks(workspace, client, descriptor, false);
+                self.start_polling()?;
+                result.map(|name| (Reply::Done, name))
+            }
             LockCall::Test(lock) => Ok((self.test_lock(workspace, descriptor, lock)?, None)),
             LockCall::ResolveConflict(lock) => {
                 Ok((resolve_conflict(workspace, descriptor, lock, may_wait)?, None))
@@ -192,6 +199,22 @@ impl LockTable {
             self.start_polling()?;
         }
         result
+    }
+
+    /// Gives `target` the proxy of the exclusive lock of `source`, unless the process has only inherited that.
+    fn transfer_entry(&self, source: ProcessDescriptor, target: ProcessDescriptor) {
+        let mut entries = self.lock_entries();
+        let is_own = |entry: &TableEntry| {
+            entry.descriptors.iter().any(|it| it.process_id == source.process_id)
+        };
+        if source.read_locks().iter().any(|lock| lock.is_exclusive)
+            && let Some((source_id, target_id)) = source.read_file_id().zip(target.read_file_id())
+            && entries.get(&source_id).is_some_and(is_own)
+            && let Some(mut entry) = entries.remove(&source_id)
+        {
+            entry.descriptors = [target].into();
+            entries.insert(target_id, entry);
+        }
     }
 
     fn extend_locks(

@@ -1,7 +1,7 @@
 //! Lists directories. A descriptor of a staged directory refers to a listing, which the agent updates
 //! on request.
 
-use core::ffi::{c_int, c_long};
+use core::ffi::{CStr, c_int, c_long};
 
 use libc::{DIR, O_RDONLY};
 use respare_interpose::{PathBuffer, SavedErrno, interpose};
@@ -10,26 +10,43 @@ use super::stage_call;
 use crate::agent::CallKind::{Inspect, Open};
 use crate::agent::{Message, Outcome, forward_call};
 use crate::call_state::ForwardedCall;
-use crate::descriptors::move_descriptor;
-use crate::identity::{keep_identity, stat_link, stat_target};
+use crate::descriptors::{move_descriptor, move_locked_listing};
+use crate::file_locks::has_locks;
+use crate::identity::{FileId, keep_identity, stat_link, stat_target};
 use crate::kernel::OwnedDescriptor;
 use crate::locations::is_in_staging;
 use crate::{Opaque, Text, kernel};
+
+/// As in staging's `listings.rs`.
+const PRIVATE_VIEW_FLAG: c_int = libc::O_ASYNC;
+
+/// Returns the view of the directory `descriptor`, for an `open` with `flags`.
+fn request_view(message: &mut Message, descriptor: c_int, flags: c_int) -> Option<(&CStr, FileId)> {
+    let outcome = forward_call(message, Open.at_directory(descriptor, flags), c".");
+    let path = message.get_path().filter(|path| path.to_bytes().starts_with(b"/"));
+    path.filter(|_| outcome == Ok(Outcome::Proceed)).map(|path| (path, message.identity.id))
+}
+
+#[inline(never)]
+fn has_path(descriptor: c_int, path: &CStr) -> bool {
+    let mut own_path = PathBuffer::new();
+    kernel::read_descriptor_path(descriptor, &mut own_path);
+    path == own_path.as_c_str()
+}
 
 /// Call it before `descriptor` is read from its start. A renamed directory has another listing.
 #[inline(never)]
 fn update_listing(descriptor: c_int) {
     let _call = ForwardedCall::begin();
     let mut message = Message::new();
-    if forward_call(&mut message, Open.at_directory(descriptor, O_RDONLY), c".")
-        == Ok(Outcome::Proceed)
-        && let Some(path) = message.get_path().filter(|path| path.to_bytes().starts_with(b"/"))
-    {
-        let mut own_path = PathBuffer::new();
-        kernel::read_descriptor_path(descriptor, &mut own_path);
-        if path != own_path.as_c_str() && move_descriptor(descriptor, path, O_RDONLY).is_ok() {
-            keep_identity(descriptor, Some(message.identity.id));
+    let view = request_view(&mut message, descriptor, O_RDONLY);
+    let Some((path, id)) = view.filter(|(path, _)| !has_path(descriptor, path)) else { return };
+    if !has_locks(descriptor) {
+        if move_descriptor(descriptor, path, O_RDONLY).is_ok() {
+            keep_identity(descriptor, Some(id));
         }
+    } else if let Some((path, id)) = request_view(&mut message, descriptor, PRIVATE_VIEW_FLAG) {
+        let _ = move_locked_listing(descriptor, path, id);
     }
 }
 

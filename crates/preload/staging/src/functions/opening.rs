@@ -13,7 +13,7 @@ use crate::deferred_errors::{check_deferred_error, check_deferred_errors, is_sta
 use crate::descriptors::{close_file, track_duplicate, track_open};
 use crate::failures::check_write_result;
 use crate::writes::{self, appends};
-use crate::{Text, file_locks, reads};
+use crate::{Text, file_locks, kernel, reads};
 
 /// A descriptor or a stream.
 trait OpenedFile: ReturnValue {
@@ -120,7 +120,17 @@ interpose! {
     fn freopen | freopen64(path: Text, mode: Text, stream: *mut FILE) -> *mut FILE = |next| {
         let flags = parse_stream_mode(CStr::from_ptr(mode));
         check_replaced_stream(stream);
-        open_file(AT_FDCWD, path, flags, |path| next(path, mode, stream))
+        if !path.is_null() {
+            return open_file(AT_FDCWD, path, flags, |path| next(path, mode, stream));
+        }
+        // glibc opens this link for a null path.
+        let errno = SavedErrno::save();
+        let link = kernel::format_descriptor_link(libc::fileno(stream));
+        drop(errno);
+        let link_path = link.as_c_str().as_ptr();
+        open_file(AT_FDCWD, link_path, flags, |staged_path| {
+            next(if staged_path == link_path { path } else { staged_path }, mode, stream)
+        })
     };
     fn truncate | truncate64(path: Text, length: off_t) -> c_int =
         |next| stage_call(CallKind::Open.with_flags(O_WRONLY), path, |path| {

@@ -81,7 +81,7 @@ impl<'a> Runner<'a> {
             failure: None,
         };
         let result = job.run_schedule(schedule, &mut run);
-        finish_capture(&run.output_directory)?;
+        finish_capture(&run.output_directory, self.settings)?;
         let stderr_lines =
             std::mem::take(&mut *self.stderr_lines.lock().expect("no holder panics"));
         match result {
