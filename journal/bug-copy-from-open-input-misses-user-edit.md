@@ -1,0 +1,31 @@
+# Copy from open input misses user edit
+
+## Found by
+
+Tester of the clients.
+
+## Symptom
+
+The program holds an input open with O_RDWR, as Fortran does by default, and has not changed it. The user appends to it,
+as to a growing forcing or steering file. The program then asks for the length with `fstat` or `lseek(SEEK_END)`, or
+copies from the descriptor with `copy_file_range` (as coreutils 9 `cat` does), before the next epoch. No fault.
+
+Expected: the new length and content. Got: status 0, no warning, the old length, and a published copy with the old
+content.
+
+Frequency: 3 of 3; control 0 of 1.
+
+## Cause
+
+preload/staging/src/reads.rs calls `prepare_read` only for `read`, `pread`, `readv`, `preadv` and streams. By the code,
+`sendfile`, `splice`, `preadv2` and `__pread_chk` miss the edit too. The later seal refreshes the copy and no longer
+stops the job, since it assumes that "an earlier `read` would have refreshed it".
+
+## Fix
+
+Open. The finder proposes: Call `prepare_read` for the source of these calls, for `fstat`, and for `lseek` with
+SEEK_END, SEEK_DATA or SEEK_HOLE.
+
+## Test
+
+Case `copy-from-open-input-misses-user-edit`, which is expected to fail.

@@ -1,0 +1,32 @@
+# Link to moved directory ends job
+
+## Found by
+
+Tester of the clients.
+
+## Symptom
+
+The user moves the output directory elsewhere and leaves a symbolic link (`mv output archive; ln -s archive output`),
+the usual remedy for a filling quota, while the program has no file open in it but has created one since the last epoch.
+No fault. With only an unpublished append to an old file, the job rolls back and is right.
+
+Expected: status 0 and the new file in the moved directory, as under mpiexec. Got: status 1, "output was changed from
+outside the job: expected a directory, not a file or a link". The same with periodic epochs.
+
+Frequency: 3 of 3; control 0 of 1.
+
+## Cause
+
+no seal validates the published parents of a new name, so the epoch is committed, and `make_directory`
+(publisher/src/change_writer.rs) then reports damage. An unpublished removal or rename of a file in it is dropped with
+status 0, so that file stays. Without the link, the same gap recreates `output` silently with only the new files, while
+the rest is in the moved directory.
+
+## Fix
+
+Open. The finder proposes: At the seal, return `OutputError::Outdated` if a published ancestor of a changed name, which
+the program has not itself created or replaced, is gone or no longer a directory.
+
+## Test
+
+Case `link-to-moved-directory-ends-job`, which is expected to fail.

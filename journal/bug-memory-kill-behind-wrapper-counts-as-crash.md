@@ -1,0 +1,32 @@
+# Memory kill behind wrapper counts as crash
+
+## Found by
+
+Tester of the core.
+
+## Symptom
+
+No fault. The program of `memory-kill-repeats-before-packed-epoch`, whose peak fits only beside a packed snapshot, runs
+behind a wrapper script that does not `exec` it: `model | cat` in the case. `model; exit`, which passes status 137 on,
+gives the same result (1 of 1).
+
+Expected: one rollback, a packed epoch and status 0, as with `exec`. Got: no epoch is ever packed, two healthy workers
+are fenced, and after 10 OOM kills the job fails: "ended inside its wrapper without calling exit, probably by a signal,
+after 4 restarts". No message names memory.
+
+Frequency: 3 of 3; control 0 of 1.
+
+## Cause
+
+`handle_process_end` (supervisor/src/exits.rs) reports `Crashed` through `report_signal_behind_wrapper` as soon as the
+rank's socket closes, and `MemoryKillMonitor::record_event` (agent/src/memory_kills.rs) considers only `Killed`. A
+remainder of the fix of `memory-kill-repeats-before-packed-epoch`.
+
+## Fix
+
+Open. The finder proposes: Also attribute a rank's end behind a wrapper without `exit` to the OOM killer if the count of
+OOM kills has grown.
+
+## Test
+
+Case `memory-kill-behind-wrapper-counts-as-crash`, which is expected to fail.
