@@ -162,6 +162,8 @@ def print_profile(record: Record, copy_rate: float, tcp_rate: float) -> None:
     steps = parse_steps(record.log)
 
     def print_phase(name: str, start: float, times: list[float], limit: float | None) -> None:
+        if not times:
+            return print(f"{name}: not logged")
         half, most, last = (get_percentile(times, fraction) for fraction in (0.5, 0.9, 1))
         print(f"{name}: {half - start:.2f} {most - start:.2f} {last - start:.2f}"
               + (f" limit {limit:.2f}" if limit else "")
@@ -171,22 +173,24 @@ def print_profile(record: Record, copy_rate: float, tcp_rate: float) -> None:
                            limit: float | None = None) -> float:
         times = find_log_times(record.log, pattern, start, end)
         print_phase(name, start, times, limit)
-        return max(times)
+        return max(times, default=start)
 
     print("phase: 50% 90% 100% seconds | CPU%: compute agent-user agent-system disk idle other")
     print_logged_phase("launch", "generation 0 started", record.start, record.kill_time)
     print_phase("first step", record.start, find_first_steps(steps, 0), None)
     saved_epochs = select_events(record.events, "epoch_saved")
-    saved = saved_epochs[EPOCHS_BEFORE_KILL - 1]
+    saved = saved_epochs[EPOCHS_BEFORE_KILL - 2]
     opened = max(event["time"] for event in select_events(record.events, "epoch_started")
                  if event["epoch"] == saved["epoch"])
     worker_count = len({event["node"] for event in select_events(record.events, "rank_started")
                         if event["generation"] == 0})
-    copied = print_logged_phase("cut", "copied rank", opened, saved["time"],
-                                saved["state_bytes"] / copy_rate)
+    copy_seconds = saved["state_bytes"] / copy_rate
+    copied = print_logged_phase("cut", "a lane starts index=0", opened, saved["time"], copy_seconds)
     # Each worker's changes must leave it once.
     print_logged_phase("encode", "transfer .* is_rebuild=false", copied, saved["time"] + 0.1,
                        saved["changed_bytes"] / tcp_rate)
+    if saved["mode"] == "blocking":
+        print_phase("copy", saved["time"], find_first_steps(steps, saved["time"]), copy_seconds)
     recovered = select_events(record.events, "recovery_completed")[0]
     # A rebuild reads as many shards as the stripe has workers; all are on this host.
     print_logged_phase("rebuild", "transfer .* is_rebuild=true", record.kill_time,
@@ -194,7 +198,7 @@ def print_profile(record: Record, copy_rate: float, tcp_rate: float) -> None:
     relaunched = print_logged_phase("relaunch", f"generation {recovered['generation']} started",
                                     record.kill_time, recovered["time"])
     print_phase("resume", record.kill_time, find_first_steps(steps, relaunched),
-                saved["state_bytes"] / tcp_rate + saved["state_bytes"] / copy_rate)
+                saved["state_bytes"] / tcp_rate + copy_seconds)
     last_number = max(step.number for step in steps)
     last_times = [step.end for step in steps if step.number == last_number]
     print_phase("last step", record.start, last_times, None)
@@ -231,9 +235,10 @@ def main() -> None:
              EXAMPLE_DIRECTORY / "lattice.c", "-Wl,--wrap=MPI_Sendrecv,--wrap=MPI_Allreduce",
              "-o", program[0]], check=True)
         start = time.time()
+        # With many ranks per CPU, a rank's MPI_Finalize stops waiting for mpiexec's answer.
         plain = subprocess.run(
             ["mpiexec.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none",
-             "-n", options.ranks, *program],
+             "--mca", "orte_allowed_exit_without_sync", "1", "-n", options.ranks, *program],
             capture_output=True, text=True, timeout=options.timeout, check=False)
         plain_seconds = time.time() - start
         if plain.returncode != 0:
