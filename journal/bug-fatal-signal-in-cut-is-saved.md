@@ -21,9 +21,15 @@ also one that the program neither blocks nor handles. `signal-probe` notices onl
 
 ## Fix
 
-Open. The finder proposes: Refuse the cut if a pending signal is unblocked in the program's own mask and has a
-terminating default action, or is SIGSEGV, SIGBUS or SIGABRT.
+A cut is refused if another process's signal is pending that has a fatal default action, or is a crash signal (`check_fatal_signals`). The masks of the
+program's threads are not known there. A process that reaches its next cut has survived the signal, so each number refuses only one cut.
+
+Left: the members of a rank's process tree load a new lower half at each cut, so they cannot remember that, and still save such a signal.
+
+## Cost
+
+A program that blocks such a signal has one refused cut per number and generation.
 
 ## Test
 
-Case `fatal-signal-in-cut-is-saved`, which is expected to fail.
+Case `fatal-signal-in-cut-is-saved`.

@@ -11,7 +11,7 @@ after a restore.
 
 Expected: the rest of the file. Got: SIGBUS in each generation, and status 135.
 
-Frequency: see the last line; control (no kill) passes..
+Frequency: 3 of 3; control 0 of 2.
 
 ## Cause
 
@@ -21,9 +21,17 @@ has data. So the new behavior is the safer one.
 
 ## Fix
 
-Open. The finder proposes: None is simple, since the image lacks the rest of the file. Do not just enlarge the memfd,
-which brings the wrong zeros back. Fail such an mremap with a message, and list it as a known issue.
+A cut also saves the rest of such a file (`lower-half/src/memory/file_tail.rs`), and the restore appends it to the memfd. No descriptor or name
+need lead to the file, so the cut grows the mapping's last page with `mremap`, reads what follows, and moves the page back. Pages of zeros are
+omitted, and so are the files that have an executable mapping.
+
+Left: the tails of a process are limited to 16 MiB in all, because every cut reads them and a read allocates the holes of a tmpfs. A mapping
+without its tail still gets SIGBUS beyond its old end.
+
+## Cost
+
+Counted: about 20 system calls per such mapping and cut, and the read of up to 16 MiB. The description of an image has a new field.
 
 ## Test
 
-Case `grown-private-file-mapping-ends-job-after-restore`, which is expected to fail.
+Case `grown-private-file-mapping-ends-job-after-restore`. It restores twice, and checks data in the tail and a modified last page.

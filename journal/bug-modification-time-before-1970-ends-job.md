@@ -21,8 +21,12 @@ in staging/src/undo_log.rs (by reading).
 
 ## Fix
 
-Open. The finder proposes: Use `FileTime`, also in `FileVersion` of staging/src/code_files/held.rs.
+`rank-ipc/src/file_time.rs` encodes the seconds in two's complement. From 1970 on, the bytes are those of serde, so stored undo logs stay readable.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `modification-time-before-1970-ends-job`, which is expected to fail.
+Case `modification-time-before-1970-ends-job`. `encoding_extends_that_of_serde` checks the format.

@@ -19,9 +19,13 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Hold or store each file when a rank first reports it. A copy by name at the first seal would
-be too late for this case.
+A worker's agent holds each of the user's files from its report on. Its first seal stores those that are replaced by then, and the
+lists take over its descriptors at the first saved epoch.
+
+## Cost
+
+Counted: the first seal computes the digests of the user's code files once more.
 
 ## Test
 
-Case `program-replaced-before-first-epoch-ends-job`, which is expected to fail.
+Case `program-replaced-before-first-epoch-ends-job`.

@@ -21,9 +21,14 @@ message.
 
 ## Fix
 
-Open. The finder proposes: stop after one rewrite too, if the program has read the file after it asked for its saved
-state; a parameter can be read before that. At least warn at the epoch that publishes the rewrite.
+No version is right for both a counter and a parameter; see [the earlier analysis](bug-resumed-rank-confuses-counter-and-parameter.md). The read now
+stops the job after one rewrite too, and names the file. The first seal with such a change warns once. A removed input keeps its first version, and so does one that only the
+initialization has changed.
+
+## Cost
+
+A program that reads a parameter after `respare_restore`, and rewrites that file once, no longer survives a later failure. It must read the file earlier.
 
 ## Test
 
-Case `regions-counter-file-gets-first-version`, which is expected to fail.
+Case `regions-counter-file-gets-first-version`. `resumed-rank-tells-inputs-from-histories` now reads its rewritten inputs before `respare_restore`.

@@ -23,10 +23,16 @@ them with the new host's directories.
 
 ## Fix
 
-Open. The finder proposes: save the directories of those files too, and refuse a listing or `stat` that misses one; or
-stop at the restore if such a file is absent. A warning at the first cut that has such a file would also avoid the
-refusal after the last step.
+An epoch saves the paths of those files. After the repeated initialization, the agent creates a placeholder for each missing one
+(`step_files/placeholders.rs`). A copy of the directory then opens it, and gets the same stop as without the failure. Refusing the listing was rejected,
+since it would also stop a wrapper's `rm -r`. No right result is possible, because no snapshot has the content.
+
+Left: more than 4,096 such files per worker, and those in a directory from `mktemp -d` of a wrapper that starts again.
+
+## Cost
+
+Counted: one `lstat` and one path in the output record per such file and epoch.
 
 ## Test
 
-Case `regions-listing-omits-lost-temporary-files`, which is expected to fail.
+Case `regions-listing-omits-lost-temporary-files`.

@@ -20,9 +20,15 @@ back.
 
 ## Fix
 
-Open. The finder proposes: At the first checkpoint call, move such descriptors to the current file, or stop if a process
-still holds one.
+If the path still leads to the first inode, and a process holds the copy, the agent overwrites the copy at the end of the repeated initialization,
+and at each later seal after another edit (`initialization/outside_copies.rs`). A large input gets a copy of its own for that, since the record's copy serves later restores.
+
+Left: a file above 1 MiB that the job itself has changed too.
+
+## Cost
+
+Counted: one `lstat` per changed outside input and seal, and one more copy of an edited large input per worker and restore.
 
 ## Test
 
-Case `reopened-outside-input-keeps-first-version`, which is expected to fail.
+Case `reopened-outside-input-keeps-first-version`. It has a small, a large and a replaced file, and no longer accepts a stop.

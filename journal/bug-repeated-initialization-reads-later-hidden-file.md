@@ -20,8 +20,13 @@ original is kept.
 
 ## Fix
 
-Open. The finder proposes: Always record the read, and apply the filter only to the copy at the first cut.
+The read of a large private file sets its flag in the initial record, without a state or a copy. The state is written before the job's first change
+(`add_private_input`), which then keeps the content with its mode. The user's own changes of such a file, as of credentials, stay visible and stop nothing.
+
+## Cost
+
+Counted: one `lstat` per changed outside name and seal, and one copy of such a file.
 
 ## Test
 
-Case `repeated-initialization-reads-later-hidden-file`, which is expected to fail.
+Case `repeated-initialization-reads-later-hidden-file`. It no longer accepts a stop.

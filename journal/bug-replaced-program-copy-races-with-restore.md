@@ -21,9 +21,13 @@ after the join, and the restore does not wait for that.
 
 ## Fix
 
-Open. The finder proposes: Store the replaceable files once, before the first commit, or let a restore wait for a copy
-in progress.
+A restore that lacks one of the user's files waits for its copy (`wait_for_held_files`): 5 s from the agent's first look at the lists, and for as
+long as a copy makes progress. Storing every program before the first commit was rejected, since each job would pay for a rare event.
+
+## Cost
+
+A restore that finds no holder of a listed file starts up to 5 s later, or 30 s beside an abandoned copy.
 
 ## Test
 
-Case `replaced-program-copy-races-with-restore`, which is expected to fail.
+Case `replaced-program-copy-races-with-restore`.

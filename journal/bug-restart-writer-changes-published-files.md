@@ -21,9 +21,19 @@ changes as those of a step.
 
 ## Fix
 
-Open. The finder proposes: suspend a redirected descriptor 2 too. Between `respare_begin_checkpoint` and
-`respare_complete_checkpoint`, discard the program's changes of staged files, or stop the job and name the file.
+A redirected stderr leads to the agent's pipe while the writer runs, whose bytes are discarded unless the rank fails. The agent records the first
+state of each small file or link that the writer changes, and `respare_complete_checkpoint` restores it if the new text names the writer's directory in RAM
+(`regions/restart_pointers.rs`).
+
+Discarding all of the writer's changes was rejected: a writer that flushes buffered records would lose them, and its files are right today. A stop
+would refuse that program too. So only a text that cannot be valid is undone.
+
+Left: the writer's other changes are published, such as a pointer without the directory, or a line that it appends to a log.
+
+## Cost
+
+Counted: one request per epoch for a rank with staged files, and one per changed name.
 
 ## Test
 
-Case `restart-writer-changes-published-files`, which is expected to fail.
+Case `restart-writer-changes-published-files`. It also has a link, a renamed pointer, and flushed records that must stay.

@@ -23,9 +23,15 @@ first epoch.
 
 ## Fix
 
-Open. The finder proposes: add the code files of later epochs to the list, or put a member's open script into its image.
-By reading, the same holds for a helper executable, and for a library that the rank loads later.
+The image holds each script of up to 1 MiB that only members have open (`kernel-state/src/descriptors/script.rs`). If the file has changed, the restore
+opens a memfd with that content. Adding later files to the agents' lists was rejected: every agent would list the staging directory after every epoch.
+
+Left: an executable or library that is first used after the first epoch, and replaced between an epoch and its restore.
+
+## Cost
+
+Counted: one read of up to 1 MiB per open input of a member and cut. An image grows by its open scripts.
 
 ## Test
 
-Case `script-started-after-first-epoch-is-not-held`, which is expected to fail.
+Case `script-started-after-first-epoch-is-not-held`.

@@ -19,8 +19,16 @@ The arm `(false, Some(_))` of `UnprotectedOutput::get_path` in rank/respare/src/
 
 ## Fix
 
-Open. The finder proposes: Use `truncate_older_file` in all arms whenever the launcher identifies the run.
+After `MPI_Finalize`, a request checks the marker in `.respare-create` and then truncates by the file's extended attribute. A rank that has asked in the
+last step sets that attribute before it closes the directory, so a later rank keeps its bytes. Using `truncate_older_file` in all arms was rejected: without extended
+attributes it leaves a marker file beside every shared output.
+
+Left: on a file system with `flock` but without extended attributes, such a request keeps the tail.
+
+## Cost
+
+Counted: one `setxattr` per shared file of the last step.
 
 ## Test
 
-Case `shared-create-after-finalize-keeps-old-tail`, which is expected to fail.
+Case `shared-create-after-finalize-keeps-old-tail`. In the variant `mixed`, the first writer has exited before the second asks.

@@ -21,9 +21,13 @@ its `open` of the log waits for the seal (inferred).
 
 ## Fix
 
-Open. The finder proposes: abort that epoch and release the command's call, and end the job only if several cuts find
-the same descriptor.
+While a seal is deferred, the calls of other processes than the rank proceed if they change no name, or if their process is writing a file
+(`is_call_of_running_command`). The command then ends, and the next one waits for the seal.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `short-command-beside-regions-ends-job`, which is expected to fail.
+Case `short-command-beside-regions-ends-job`.

@@ -23,9 +23,13 @@ name.
 
 ## Fix
 
-Open. The finder proposes: compare the staged identity, which lasts through copies and publications. Any other call that
-makes a working copy has the same effect, such as `chmod` or a second `MPI_File_open` with `MPI_MODE_RDWR` (by reading).
+A read-only MPI-IO file also matches by the numbers that staging keeps for its name (`respare_read_staged_status`). That exposed a second cause: staging
+moves the process's readers to the working copy, and the audit took MPI's moved descriptor for the application's. `is_moved_reader` in `ownership.rs` recognizes it.
+
+## Cost
+
+Counted: one more `stat` per open of an MPI-IO file, and per cut once it has a working copy.
 
 ## Test
 
-Case `working-copy-of-mpi-io-input-refuses-cuts`, which is expected to fail.
+Case `working-copy-of-mpi-io-input-refuses-cuts`.

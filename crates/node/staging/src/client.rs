@@ -14,6 +14,7 @@ use respare_output_client::open_files::{
     Descriptor, FileMapping, list_descriptors, list_file_mappings, list_open_files,
 };
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL, Mark, SharedPage};
+use respare_output_client::protocol::Operation;
 use respare_publisher::error::{IoContext, OutputError, Result};
 use respare_publisher::merger::{StdoutChunk, StdoutPosition};
 use respare_publisher::recent_stdout::RecentStdout;
@@ -27,6 +28,8 @@ use rustix::io::Errno;
 
 use self::process_set::ProcessSet;
 use crate::initialization::CommandObserver;
+use crate::listener::Call;
+use crate::path_calls::is_change;
 use crate::readers::tolerate_exit;
 use crate::renamed_inputs::{HeldInputs, list_held_files};
 use crate::rounds::{Usage, Usages, add_usage};
@@ -190,6 +193,18 @@ impl Client {
         // A rank that has died has no ancestors.
         (!ancestors.any(|ancestor| ancestor == id) && read_parent_id(rank_id).is_some())
             .then_some(name)
+    }
+
+    /// Returns whether a process beside the rank can need `call` to finish a file. A call that starts
+    /// another file is excluded, unless its process is writing one.
+    pub fn is_call_of_running_command(&self, call: &Call) -> bool {
+        self.rank_process_id != Some(call.process_id)
+            && match &call.request.operation {
+                Operation::Path(path_call) if is_change(path_call) => {
+                    self.find_background_file(call.process_id).is_some()
+                }
+                operation => matches!(operation, Operation::Path(_) | Operation::ReportWrite(_)),
+            }
     }
 
     /// Fails if [`Self::find_background_file`] finds any, and the cut has no image of its process.

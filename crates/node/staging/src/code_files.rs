@@ -2,8 +2,8 @@
 //! if the user has since rebuilt, edited, renamed or removed them.
 //!
 //! The preloaded library reports these files. At its first seal a worker stores their list in
-//! `code/generation-G/` of the staging directory, and once an epoch is saved every agent of the job
-//! holds them open. A process that cannot get a held file must not resume saved regions.
+//! `code/generation-G/` of the staging directory. It holds the user's files from their report on, and once an
+//! epoch is saved every agent of the job holds all of them open. A process that cannot get a held file must not resume saved regions.
 
 mod copies;
 mod held;
@@ -29,7 +29,7 @@ use respare_publisher::error::{IoContext, OutputError, Result};
 use respare_types::Generation;
 use respare_types::ranks::{GenerationPlan, SnapshotKind};
 
-use self::held::{CodeFile, HeldFile, LISTS_DIRECTORY, get_held_files};
+use self::held::{CodeFile, HeldFile, LISTS_DIRECTORY, keep_reported_files, wait_for_held_files};
 pub use self::held::{
     FileVersion, find_first_versions, hold_code_files, is_version_held, open_version,
 };
@@ -53,7 +53,7 @@ pub enum CodeFiles {
         generation: Generation,
         started_at: SystemTime,
         /// By absolute path. `None` for a path that is not listed.
-        files: BTreeMap<PathBuf, Option<CodeFile>>,
+        files: BTreeMap<PathBuf, Option<HeldFile>>,
     },
     Resuming {
         files: Arc<[HeldFile]>,
@@ -70,7 +70,7 @@ impl CodeFiles {
             let (generation, started_at) = (plan.generation, SystemTime::now());
             return Ok(Self::Recording { generation, started_at, files: BTreeMap::new() });
         };
-        let files = get_held_files(directory)?;
+        let files = wait_for_held_files(directory)?;
         // A path can lead to another file on each host.
         let is_unique = |own: &CodeFile| {
             let mut others = files.iter().map(|file| &file.description);
@@ -100,7 +100,7 @@ impl CodeFiles {
         for resolved in located.source.iter().chain([&located.target]).filter(|_| is_change) {
             let Location::Unstaged(path, _) = &resolved.location else { continue };
             for file in files.values_mut() {
-                file.take_if(|file| Path::new(&file.canonical_path).starts_with(path));
+                file.take_if(|file| Path::new(&file.description.canonical_path).starts_with(path));
             }
         }
     }
@@ -108,18 +108,20 @@ impl CodeFiles {
     pub fn iterate_recorded(&self) -> impl Iterator<Item = (&OsStr, FileVersion)> {
         let files = if let Self::Recording { files, .. } = self { Some(files) } else { None };
         let files = files.into_iter().flat_map(BTreeMap::values).flatten();
-        files.map(|file| (&*file.absolute_path, file.version))
+        files.map(|HeldFile { description, .. }| (&*description.absolute_path, description.version))
     }
 
     /// Stores the recorded files, if this is the first seal. Workers with equal lists share one file.
     pub fn save_list(&mut self, directory: &OutputDirectory) -> Result<()> {
         let Self::Recording { generation, files, .. } = self else { return Ok(()) };
-        let list = Vec::from_iter(files.values().flatten());
+        let files = Vec::from_iter(std::mem::take(files).into_values().flatten());
+        let list = Vec::from_iter(files.iter().map(|file| &file.description));
         let bytes = postcard::to_stdvec(&list).expect("paths and numbers can be encoded");
         let root = directory.staging.join(LISTS_DIRECTORY);
         let parent = root.join(format!("{GENERATION_PREFIX}{generation}"));
         let path = parent.join(format!("{:016x}", compute_checksum(&bytes)));
         *self = Self::Inactive;
+        keep_reported_files(directory, files);
         if is_present(&path) {
             return Ok(());
         }
@@ -186,7 +188,7 @@ impl CodeFiles {
         }
         match self.find_replacement(workspace, call, may_use_files)? {
             Some(_) => Ok(Reply::Unchanged),
-            None => workspace.serve_input_report(call, may_use_files),
+            None => workspace.serve_input_report(call, process_id, may_use_files),
         }
     }
 
@@ -234,7 +236,11 @@ impl CodeFiles {
                         version,
                     })
                 });
-                files.insert(absolute_path, description);
+                let open_count = files.values().flatten().filter(|it| it.file.is_some()).count();
+                files.insert(
+                    absolute_path,
+                    description.map(|it| HeldFile::hold_reported(it, open_count)),
+                );
             }
             Self::Resuming { files, replaced_indexes, has_regions: true } if is_checked => {
                 let has_path = |file: &&HeldFile| absolute_path == file.description.absolute_path;

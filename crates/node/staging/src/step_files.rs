@@ -1,6 +1,9 @@
 //! Stops a rank with regions that reads a temporary file of an earlier step, which no restore
 //! brings back.
 
+mod placeholders;
+mod writer_changes;
+
 use std::collections::{BTreeMap, HashMap};
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
@@ -12,6 +15,7 @@ use respare_output_client::protocol::PathCall;
 use respare_publisher::error::{IoContext, OutputError, Result};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
+use self::writer_changes::WriterChanges;
 use crate::location::LocatedCall;
 use crate::path_calls::is_write_open;
 use crate::temporary::find_temporary_path;
@@ -21,6 +25,9 @@ pub struct StepFiles {
     /// The stdout label of the step that last wrote each file, by the checksum of its path. The
     /// output record carries it across a restore.
     pub labels: BTreeMap<u64, u64>,
+    /// By the same checksum. It can have further entries.
+    paths: BTreeMap<u64, PathBuf>,
+    pub writer_changes: WriterChanges,
     /// Fortran opens every file for reading and writing, so only its first access tells.
     inotify: Option<OwnedFd>,
     watched_paths: HashMap<i32, PathBuf>,
@@ -51,7 +58,9 @@ impl StepFiles {
                 PathCall::Rename { .. } => self.labels.remove(&compute_key(source)),
                 _ => self.labels.get(&compute_key(source)).copied(),
             };
-            self.labels.extend(path.map(compute_key).zip(source_label));
+            if let Some((path, label)) = path.zip(source_label) {
+                self.set_label(path, label);
+            }
         }
         let Some(path) = path else { return Ok(()) };
         match call {
@@ -60,6 +69,11 @@ impl StepFiles {
             _ => {}
         }
         Ok(())
+    }
+
+    fn set_label(&mut self, path: &Path, label: u64) {
+        self.labels.insert(compute_key(path), label);
+        self.paths.insert(compute_key(path), path.into());
     }
 
     fn is_from_earlier_step(&self, path: &Path, label: u64) -> bool {
@@ -78,7 +92,7 @@ impl StepFiles {
         // An existing file that no step has written may be an input.
         let is_written = is_write_open(flags) && (!may_read || !path.exists());
         if is_written || is_write_open(flags) && self.labels.contains_key(&compute_key(path)) {
-            self.labels.insert(compute_key(path), label);
+            self.set_label(path, label);
         }
         Ok(())
     }

@@ -5,9 +5,11 @@
 //! dequeues every signal, and then queues it again in the same way as a restore.
 
 use std::io;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use respare_image_abi::signal_action::{SIGNALS, SUSPENSION_SIGNAL};
-use respare_image_abi::system_call::{check_result, get_thread_id, invoke};
+use respare_image_abi::signal_action::{SIGNALS, SUSPENSION_SIGNAL, SignalAction};
+use respare_image_abi::system_call::{check_result, get_process_id, get_thread_id, invoke};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Context, Obstacle};
@@ -19,6 +21,17 @@ const NUMBER_INDEX: usize = 0;
 const CODE_INDEX: usize = 2;
 const TIMER_ID_INDEX: usize = 4;
 const OVERRUN_INDEX: usize = 5;
+/// That of `si_pid`, for a signal from a process.
+const SENDER_INDEX: usize = 4;
+
+/// The default action of these does not end the process.
+const HARMLESS_SIGNALS: [i32; 8] = {
+    use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
+    [SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH]
+};
+/// The handlers of these print a backtrace and end the process.
+const CRASH_SIGNALS: [i32; 5] =
+    [libc::SIGSEGV, libc::SIGBUS, libc::SIGABRT, libc::SIGILL, libc::SIGFPE];
 
 /// The kernel's `siginfo_t`.
 #[repr(transparent)]
@@ -41,6 +54,18 @@ impl SignalInformation {
         let arguments = [thread_id, signal, &raw const *self as usize];
         // SAFETY: the kernel only reads `self`.
         check_result(unsafe { invoke(libc::SYS_rt_sigqueueinfo, arguments) }).map(drop)
+    }
+
+    /// Returns whether another process has sent the signal, and it ends this one unless the program blocks it.
+    fn may_be_fatal(&self) -> bool {
+        let signal = self.0[NUMBER_INDEX];
+        [libc::SI_USER, libc::SI_QUEUE].contains(&self.0[CODE_INDEX])
+            && self.0[SENDER_INDEX] != get_process_id()
+            && match SignalAction::read(signal).handler {
+                libc::SIG_DFL => !HARMLESS_SIGNALS.contains(&signal),
+                libc::SIG_IGN => false,
+                _ => CRASH_SIGNALS.contains(&signal),
+            }
     }
 
     fn get_timer_id(&self) -> Option<i32> {
@@ -78,6 +103,22 @@ impl SignalSources {
         sources.enqueue_signals().context("queue its pending signals again")?;
         result.context("read its timers")?;
         Ok(sources)
+    }
+
+    /// Refuses an image whose restores could all die of a pending signal. A process that lives until its next cut
+    /// blocks that signal, so each number refuses one cut.
+    pub fn check_fatal_signals(self) -> Result<Self, Obstacle> {
+        static SURVIVED_MASK: AtomicU64 = AtomicU64::new(0);
+        let numbers =
+            self.signals.iter().filter(|it| it.may_be_fatal()).map(|it| it.0[NUMBER_INDEX]);
+        let mask = numbers.fold(0, |mask, signal| mask | 1 << (signal - 1));
+        match mask & !SURVIVED_MASK.fetch_or(mask, Relaxed) {
+            0 => Ok(self),
+            mask => {
+                let signal = mask.trailing_zeros() + 1;
+                Err(Obstacle::transient(format!("has signal {signal} pending, which can end it")))
+            }
+        }
     }
 
     /// All signals must be blocked in all threads.

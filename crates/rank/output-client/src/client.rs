@@ -22,6 +22,7 @@ use crate::agent::{Agent, receive_reply};
 use crate::open_files::{is_working_copy, list_writable_paths};
 use crate::page::{DISCARD_LABEL, INITIALIZATION_LABEL, Mark, SharedPage, get_step_label};
 use crate::protocol::{Operation, OutputMode, Reply, TEMPORARY_LIST_BYTES};
+use crate::regions::WriterChange;
 use crate::write_detector::WriteDetector;
 
 /// This many paths of any length fit into a request.
@@ -283,6 +284,15 @@ impl OutputClient {
             }
         }
         Ok(None)
+    }
+
+    pub(crate) fn take_writer_change(&self) -> io::Result<Option<WriterChange>> {
+        match self.uses_files().then(|| self.agent.call(Operation::TakeWriterChange)).transpose()? {
+            Some(Reply::Path(bytes)) => {
+                postcard::from_bytes(&bytes).map(Some).map_err(io::Error::other)
+            }
+            _ => Ok(None),
+        }
     }
 
     pub(crate) fn discard_stdout(&mut self) -> io::Result<()> {

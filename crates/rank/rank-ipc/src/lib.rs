@@ -7,6 +7,7 @@ mod control_block;
 pub mod dumpable_flag;
 pub mod environment;
 mod file_digest;
+pub mod file_time;
 pub mod finalization;
 mod image;
 mod image_functions;

@@ -2,16 +2,19 @@
 
 use std::ffi::OsString;
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
+
+use crate::file_time;
 
 /// An open input, a mapped file or a directory. A restore can fail unless it finds this version.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReferencedFile {
     pub path: OsString,
     pub size_bytes: u64,
+    #[serde(with = "file_time")]
     pub modified_at: SystemTime,
 }
 
@@ -33,8 +36,8 @@ impl ReferencedFile {
                 return FileType::from_raw_mode(status.stx_mode.into()) == FileType::Directory;
             }
             let time = status.stx_mtime;
-            let age = Duration::new(time.tv_sec.max(0) as u64, time.tv_nsec);
-            status.stx_size == self.size_bytes && SystemTime::UNIX_EPOCH + age == self.modified_at
+            status.stx_size == self.size_bytes
+                && file_time::convert_timespec(time.tv_sec, time.tv_nsec) == self.modified_at
         })
     }
 }

@@ -79,9 +79,11 @@ impl UnprotectedOutput {
     }
 
     fn close_directories(self) -> Result<()> {
+        // `finish` has counted as a call.
+        let last_call = self.call_count - 1;
         let result = self.shared_appends.into_iter().try_for_each(SharedAppends::close);
         result
-            .and_then(|()| self.shared_creations.close())
+            .and_then(|()| self.shared_creations.close(last_call))
             .map_err(Error::wrap_io("remove the directory of a shared output"))
     }
 
@@ -99,16 +101,15 @@ impl UnprotectedOutput {
         name.parent().map_or(Ok(()), fs::create_dir_all)?;
         let is_shared = is_shared && !self.is_single_rank;
         if is_shared && mode == OutputMode::Create {
-            match (self.is_mpi_active, self.mpi_membership) {
-                (true, _) => match self.shared_creations.remove_older_file(name, self.call_count) {
-                    Err(error) if is_unsupported(&error) => {
-                        truncate_older_file(name, self.call_count)?
-                    }
-                    result => result?,
-                },
-                (false, None) => truncate_older_file(name, self.call_count)?,
-                // Another rank can have written the file in this step, before `MPI_Finalize`.
-                (false, Some(_)) => {}
+            let (creations, call) = (&mut self.shared_creations, self.call_count);
+            let result = match (self.is_mpi_active, self.mpi_membership) {
+                (true, _) => Some(creations.remove_older_file(name, call)),
+                (false, Some(_)) => Some(creations.truncate_after_finalization(name, call)),
+                (false, None) => None,
+            };
+            match result.filter(|result| !result.as_ref().is_err_and(is_unsupported)) {
+                Some(result) => result?,
+                None => truncate_older_file(name, call)?,
             }
         } else if is_shared && mode == OutputMode::Append {
             let name = &*std::path::absolute(name)?;

@@ -10,12 +10,12 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use respare_coding::compute_checksum;
-use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, setxattr};
 
 use self::run_identity::find_run_id;
 use crate::shared_directory::SharedDirectory;
@@ -93,33 +93,86 @@ fn truncate_with_marker(name: &Path, file: &File, creation: Creation) -> io::Res
     truncate().and(fs::remove_dir(lock_path))
 }
 
-/// Has one directory per working directory of the program.
 #[derive(Default)]
-pub(crate) struct SharedCreations(Vec<SharedDirectory>);
+pub(crate) struct SharedCreations {
+    /// One per working directory of the program.
+    directories: Vec<SharedDirectory>,
+    /// The last checkpoint call with requests, and their absolute paths.
+    last_call: u64,
+    last_paths: Vec<PathBuf>,
+}
 
 impl SharedCreations {
-    /// Removes `name`, unless a rank has asked for it since checkpoint call number `call`.
-    pub fn remove_older_file(&mut self, name: &Path, call: u64) -> io::Result<()> {
+    /// Runs `discard_file`, unless a rank has asked for `name` since checkpoint call number `call`.
+    fn run_once(
+        &mut self,
+        name: &Path,
+        call: u64,
+        discard_file: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
         let path = std::path::absolute(".respare-create")?;
-        if self.0.iter().all(|directory| directory.path != path) {
-            self.0.push(SharedDirectory::open(&path)?);
+        if self.directories.iter().all(|directory| directory.path != path) {
+            self.directories.push(SharedDirectory::open(&path)?);
         }
-        let key = compute_checksum(std::path::absolute(name)?.as_os_str().as_bytes());
+        let name = std::path::absolute(name)?;
+        let key = compute_checksum(name.as_os_str().as_bytes());
         let marker = File::options().append(true).create(true).open(path.join(key.to_string()))?;
         marker.lock()?;
         if marker.metadata()?.len() > call {
             return Ok(());
         }
-        // A link keeps its target, as it does under an agent.
-        match fs::canonicalize(name) {
-            Ok(target) if target.is_file() => fs::remove_file(target)?,
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-            _ => {}
+        discard_file()?;
+        if std::mem::replace(&mut self.last_call, call) != call {
+            self.last_paths.clear();
         }
+        self.last_paths.push(name);
         marker.set_len(call + 1)
     }
 
-    pub fn close(self) -> io::Result<()> {
-        self.0.into_iter().try_for_each(SharedDirectory::close)
+    /// Removes `name`, unless a rank has asked for it since checkpoint call number `call`.
+    pub fn remove_older_file(&mut self, name: &Path, call: u64) -> io::Result<()> {
+        // A link keeps its target, as it does under an agent.
+        self.run_once(name, call, || match fs::canonicalize(name) {
+            Ok(target) if target.is_file() => fs::remove_file(target),
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        })
+    }
+
+    /// The same after `MPI_Finalize`, when the rank that has asked first can have exited. Only the attribute
+    /// from [`Self::close`] shows that, so the file stays as it is without extended attributes.
+    pub fn truncate_after_finalization(&mut self, name: &Path, call: u64) -> io::Result<()> {
+        self.run_once(name, call, || {
+            let Some(run_id) = find_run_id() else { return Ok(()) };
+            let file = File::options().write(true).create(true).truncate(false).open(name);
+            match file
+                .and_then(|it| truncate_with_attribute(&it, [run_id, call].map(u64::to_be_bytes)))
+            {
+                Err(error) if is_unsupported(&error) => Ok(()),
+                result => result,
+            }
+        })
+    }
+
+    /// `call` is the number of the program's last checkpoint call.
+    pub fn close(self, call: u64) -> io::Result<()> {
+        let has_requests = self.last_call == call && !self.last_paths.is_empty();
+        if let Some(run_id) = has_requests.then(find_run_id).flatten() {
+            let creation = [run_id, call].map(u64::to_be_bytes);
+            for path in &self.last_paths {
+                let result = setxattr(
+                    path,
+                    CREATION_ATTRIBUTE,
+                    creation.as_flattened(),
+                    XattrFlags::empty(),
+                );
+                match result.map_err(io::Error::from) {
+                    Err(error) if is_unsupported(&error) || error.kind() == ErrorKind::NotFound => {
+                    }
+                    result => result?,
+                }
+            }
+        }
+        self.directories.into_iter().try_for_each(SharedDirectory::close)
     }
 }

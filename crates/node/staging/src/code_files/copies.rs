@@ -8,13 +8,15 @@ use std::path::{Path, PathBuf};
 
 use respare_coding::compute_checksum;
 use respare_publisher::directory::{
-    OutputDirectory, generate_unique_name, is_present, replace_shared_path, sync_path,
+    OutputDirectory, generate_unique_name, is_present, list_directory, replace_shared_path,
+    sync_path,
 };
 use respare_publisher::error::{IoContext, Result};
 
 use super::held::{CodeFile, FileVersion, HeldFile, open_version};
 
 const COPIES_DIRECTORY: &str = "code-copies";
+const UNFINISHED_PREFIX: &str = "copy";
 
 fn get_copy_path(directory: &OutputDirectory, version: FileVersion) -> PathBuf {
     let bytes = postcard::to_stdvec(&version).expect("numbers can be encoded");
@@ -25,6 +27,19 @@ fn get_copy_path(directory: &OutputDirectory, version: FileVersion) -> PathBuf {
 pub fn open_copy(directory: &OutputDirectory, version: FileVersion) -> Option<File> {
     let (file, actual_version) = open_version(&get_copy_path(directory, version))?;
     (actual_version == version).then_some(file)
+}
+
+/// Returns the paths and lengths of the copies that agents are writing, or have abandoned.
+pub fn list_unfinished_copies(directory: &OutputDirectory) -> Result<Vec<(PathBuf, u64)>> {
+    let mut paths = list_directory(&directory.staging.join(COPIES_DIRECTORY))?;
+    paths.retain(|path| {
+        path.file_name()
+            .is_some_and(|it| it.as_encoded_bytes().starts_with(UNFINISHED_PREFIX.as_bytes()))
+    });
+    paths.sort();
+    // Only an `open` makes NFS ask the server for the length.
+    let read_length = |path: &Path| File::open(path).and_then(|file| file.metadata()).ok();
+    Ok(paths.into_iter().filter_map(|path| read_length(&path).map(|it| (path, it.len()))).collect())
 }
 
 /// If `copy` is an executable that uses `$ORIGIN`, returns an unnamed copy in its first directory. The loader
@@ -57,7 +72,7 @@ pub fn store_copy(directory: &OutputDirectory, held: &HeldFile) -> Result<()> {
         return Ok(());
     };
     directory.create_staging_directory(&directory.staging.join(COPIES_DIRECTORY))?;
-    let temporary_path = path.with_file_name(generate_unique_name("copy"));
+    let temporary_path = path.with_file_name(generate_unique_name(UNFINISHED_PREFIX));
     let copy_file = || {
         let source = File::open(&source_path)?;
         let metadata = source.metadata()?;

@@ -6,10 +6,10 @@ use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
-use std::time::SystemTime;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
 
 use respare_publisher::directory::{
     OutputDirectory, list_directory, list_generations, report_damage,
@@ -20,14 +20,24 @@ use respare_types::JobId;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 
-use super::copies::{copy_to_origin, open_copy, store_copy};
+use super::copies::{copy_to_origin, list_unfinished_copies, open_copy, store_copy};
+use crate::outside::is_installed;
 
 pub const LISTS_DIRECTORY: &str = "code";
 /// Limits the descriptors of an agent. A change of a further file is only detected.
 const MAX_HELD_FILE_COUNT: usize = 512;
 /// A script up to this size is copied to memory, because an editor can overwrite it in place.
 const MAX_COPIED_SCRIPT_BYTES: u64 = 1 << 20;
+/// After a node has joined, the holders of a replaced file start to copy it within this time.
+const COPY_START_TIMEOUT: Duration = Duration::from_secs(5);
+/// A copy whose length stays the same for this time is abandoned.
+const COPY_PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
+const COPY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// The files that local ranks have reported, between their first seal and the first saved epoch.
+static REPORTED_FILES: Mutex<BTreeMap<CodeFile, Arc<File>>> = Mutex::new(BTreeMap::new());
+/// When this agent has first opened the listed files.
+static FIRST_HOLD_TIME: OnceLock<Instant> = OnceLock::new();
 /// The files that this agent holds, by the directory of their lists. They outlive its incarnations.
 static HELD_FILES: Mutex<BTreeMap<PathBuf, Arc<[HeldFile]>>> = Mutex::new(BTreeMap::new());
 
@@ -37,14 +47,15 @@ pub struct FileVersion {
     length: u64,
     digest: FileDigest,
     /// Present only if `digest` is unknown.
-    modified_at: Option<SystemTime>,
+    modified_at: Option<(u64, u32)>,
 }
 
 impl FileVersion {
     fn read(file: &File) -> io::Result<Self> {
         let metadata = file.metadata()?;
         let digest = FileDigest::compute(file, &metadata);
-        let modified_at = metadata.modified().ok().filter(|_| digest == FileDigest::Unknown);
+        let time = (metadata.mtime() as u64, metadata.mtime_nsec() as u32);
+        let modified_at = (digest == FileDigest::Unknown).then_some(time);
         Ok(Self { length: metadata.len(), digest, modified_at })
     }
 }
@@ -73,6 +84,11 @@ impl CodeFile {
         let path = self.absolute_path.to_string_lossy();
         !self.is_library && (path.contains("/lib/python") || path.contains("/lib64/python"))
     }
+
+    /// Returns `false` for a part of the system or of a Python installation.
+    fn is_user_file(&self) -> bool {
+        !is_installed(self.canonical_path.as_ref()) && !self.is_python_module()
+    }
 }
 
 pub struct HeldFile {
@@ -84,6 +100,13 @@ pub struct HeldFile {
 }
 
 impl HeldFile {
+    /// Opens a file of the user that a process has just reported, unless `open_count` has reached the limit.
+    pub fn hold_reported(description: CodeFile, open_count: usize) -> Self {
+        let is_held = open_count < MAX_HELD_FILE_COUNT && description.is_user_file();
+        let file = is_held.then(|| Self::open(&description)).flatten().map(Arc::new);
+        Self { description, file, has_lost_origin: false }
+    }
+
     fn open(description: &CodeFile) -> Option<File> {
         let (file, version) = open_version(description.canonical_path.as_ref())?;
         let mut magic = [0; 4];
@@ -119,6 +142,35 @@ impl HeldFile {
     }
 }
 
+/// Runs at the first seal. It stores the files that the user has replaced already, which no other agent finds.
+pub fn keep_reported_files(directory: &OutputDirectory, files: Vec<HeldFile>) {
+    if let Err(error) = files.iter().try_for_each(|file| store_copy(directory, file)) {
+        tracing::warn!("cannot keep the first version of a replaced program file: {error}");
+    }
+    let files = files.into_iter().filter_map(|held| Some((held.description, held.file?)));
+    *REPORTED_FILES.lock().expect("no holder panics") = files.collect();
+}
+
+/// Like [`get_held_files`], and waits for the copies that other agents store for a new member.
+pub fn wait_for_held_files(directory: &OutputDirectory) -> Result<Arc<[HeldFile]>> {
+    let (mut copies, mut changed_at) = (Vec::new(), None);
+    loop {
+        let current_copies = list_unfinished_copies(directory)?;
+        let files = get_held_files(directory)?;
+        if current_copies != copies {
+            (copies, changed_at) = (current_copies, Some(Instant::now()));
+        }
+        let timeout = if copies.is_empty() { COPY_START_TIMEOUT } else { COPY_PROGRESS_TIMEOUT };
+        let is_missing = |held: &HeldFile| held.file.is_none() && held.description.is_user_file();
+        if !files.iter().take(MAX_HELD_FILE_COUNT).any(is_missing)
+            || changed_at.or(FIRST_HOLD_TIME.get().copied()).is_none_or(|it| it.elapsed() > timeout)
+        {
+            return Ok(files);
+        }
+        std::thread::sleep(COPY_POLL_INTERVAL);
+    }
+}
+
 /// Opens the listed files at the first call. The lists are complete once an epoch is saved.
 pub fn get_held_files(directory: &OutputDirectory) -> Result<Arc<[HeldFile]>> {
     let mut held_files = HELD_FILES.lock().expect("no holder panics");
@@ -139,9 +191,13 @@ pub fn get_held_files(directory: &OutputDirectory) -> Result<Arc<[HeldFile]>> {
     let mut descriptions = Vec::from_iter(descriptions);
     // The modules of an installation must not displace the program's own files.
     descriptions.sort_by_key(CodeFile::is_python_module);
+    FIRST_HOLD_TIME.get_or_init(Instant::now);
+    let mut reported = std::mem::take(&mut *REPORTED_FILES.lock().expect("no holder panics"));
     let files = descriptions.into_iter().enumerate().map(|(index, description)| {
-        let file = (index < MAX_HELD_FILE_COUNT).then(|| HeldFile::open(&description)).flatten();
-        HeldFile { description, file: file.map(Arc::new), has_lost_origin: false }
+        let open_file =
+            || reported.remove(&description).or_else(|| HeldFile::open(&description).map(Arc::new));
+        let file = (index < MAX_HELD_FILE_COUNT).then(open_file).flatten();
+        HeldFile { description, file, has_lost_origin: false }
     });
     let files = entry.insert(files.collect());
     add_copies(directory, files);

@@ -1,7 +1,6 @@
 //! Records how the job changes the files of its initialization. A rank that knows that it resumes reads the
-//! first version of a parameter file that the job has rewritten for its successor. If steps keep updating a file,
-//! it may hold state that the program has not registered, so that read stops the job. The flags are in the
-//! initial record:
+//! first version of an input that the job has removed. If a step has updated the file, it may hold a counter
+//! that the program has not registered, so that read stops the job. The flags are in the initial record:
 //!
 //! ```text
 //! KEY.input          the first initialization has read the file after it asked whether it resumes
@@ -27,6 +26,8 @@ const WRITTEN_SUFFIX: &str = ".written";
 const REPEATED_SUFFIX: &str = ".repeated";
 const REPLACED_SUFFIX: &str = ".replaced";
 const STEP_CHANGE_SUFFIX: &str = ".step-change";
+/// Of the root, once the job has warned of an updated input.
+const WARNING_SUFFIX: &str = ".warning";
 const EARLY_STEPS_FILE: &str = "early-steps";
 
 impl InitialRecord {
@@ -53,6 +54,17 @@ impl InitialRecord {
         ] {
             has_new_flag |= is_set && self.create_marker(name, suffix, FLAG_VALUE)?;
         }
+        if has_new_flag
+            && change.kind.get_content().is_some()
+            && self.has_file(name, INPUT_SUFFIX)?
+            && self.may_have_step_change(name)?
+            && self.create_marker(&OutputName::default(), WARNING_SUFFIX, FLAG_VALUE)?
+        {
+            tracing::warn!(
+                "a step has updated \"{name}\", which the initialization has read after it asked for the saved \
+                 state; if a restored rank reads it there too, the first failure will end the job"
+            );
+        }
         Ok(has_new_flag)
     }
 
@@ -72,7 +84,7 @@ impl InitialRecord {
             && (!self.has_file(name, ORIGINAL_SUFFIX)?
                 || self.has_file(name, INPUT_SUFFIX)?
                     && (!self.may_have_step_change(name)?
-                        || self.is_rewritten_once(name, current)?)))
+                        || current.is_none() && self.is_rewritten_once(name, current)?)))
     }
 
     /// Fails if a rank that resumes would read `current` where the first initialization read other bytes.

@@ -11,6 +11,7 @@
 //! | `record` | Stores them, and the originals that the job changes. |
 //! | `input_copies` | Keeps the files that it has read, in case the user changes them. |
 //! | `outside_inputs` | The same outside the launch directory. |
+//! | `outside_copies` | Shows an edit of such a file to a descriptor that stays open. |
 //! | `outside_lookups` | The listings there, and the targets of links. |
 //! | `outside_statuses` | Whether the names there exist, and what `readlink` returns. |
 //! | `input_checksums` | Detects edits of the files that have no copy. |
@@ -30,6 +31,7 @@ mod input_copies;
 mod job_changes;
 mod lineage;
 mod outdated_copies;
+mod outside_copies;
 mod outside_inputs;
 mod outside_lookups;
 mod outside_statuses;
@@ -344,6 +346,7 @@ impl Workspace {
         let mut has_preserved = false;
         for change @ Change { name, .. } in changes {
             has_preserved |= record.add_change(change, self.initialization.is_first_seal)?;
+            record.add_private_input(name, || self.find_lower(name))?;
             has_preserved |= record.preserve_entry(name, || self.find_lower(name))?;
             if self.initialization.has_wrapper_images {
                 has_preserved |= record.preserve_wrapped_entry(name, || self.find_lower(name))?;

@@ -2,7 +2,7 @@
 //! directory. Such reads need no staging, so the preloaded library reports them until the agent answers
 //! [`Reply::Done`]. Each worker stores its list as `outside-inputs-W` in the initial record.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{File, Metadata};
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use respare_output_client::protocol::{INPUT_READ_FLAG, INPUT_STATUS_FLAG, PathCall, Reply};
-use respare_publisher::attributes::Attributes;
+use respare_publisher::attributes::{Attributes, copy_file};
 use respare_publisher::directory::generate_unique_name;
 use respare_publisher::error::{IoContext, Result};
 use respare_publisher::file_system::is_shareable;
@@ -20,12 +20,15 @@ use serde::{Deserialize, Serialize};
 
 use super::View;
 use super::input_copies::{MAX_SMALL_FILE_BYTES, read_range};
+use super::outside_copies::{FileIdentity, OutsideCopy};
 use super::outside_lookups::OutsideLookups;
-use super::record::InitialRecord;
+use super::record::{InitialRecord, InitialState, READ_SUFFIX};
+use crate::client::Client;
 use crate::code_files::{get_absolute_path, is_changed_since, locate_target};
 use crate::location::{Location, Policy};
 use crate::outside::is_installed;
 use crate::path_calls::reply_with_path;
+use crate::timeline::Clients;
 use crate::workspace::{Entry, Layer, Workspace};
 
 /// The limit on the content in one list. Further files are left to `input_copies`.
@@ -36,6 +39,7 @@ pub const SHARED_READ_BITS: u32 = 0o044;
 #[derive(Serialize, Deserialize)]
 struct OutsideInput {
     revision: Revision,
+    identity: FileIdentity,
     attributes: Attributes,
     /// `None` if the record has the state of its name instead.
     content: Option<Vec<u8>>,
@@ -62,13 +66,15 @@ struct ChangedInput {
     first_version: OutsideInput,
     /// When the repeated initialization began. A later change can be its own.
     revision: Option<Revision>,
-    copy_path: Option<PathBuf>,
+    copy: Option<OutsideCopy>,
 }
 
 #[derive(Default)]
 pub struct OutsideInputs {
     started_at: Option<SystemTime>,
     recorded: BTreeMap<OutputName, OutsideInput>,
+    /// The large hidden files that only their owner may read. They get a copy only before the job changes them.
+    private_names: BTreeSet<OutputName>,
     /// Those that are being recorded, or those of the first initialization.
     lookups: OutsideLookups,
     content_bytes: u64,
@@ -111,6 +117,10 @@ impl OutsideInputs {
         inputs.retain(|name, it| !it.is_temporary || read_revision(name) == Some(it.revision));
         let mut lookups = std::mem::take(&mut self.lookups);
         lookups.statuses.remove_changed_names();
+        for name in std::mem::take(&mut self.private_names) {
+            record.create_directory()?;
+            record.set_read_flag(&name)?;
+        }
         if inputs.is_empty() && lookups.is_empty() {
             return Ok(());
         }
@@ -132,6 +142,18 @@ impl OutsideInput {
 }
 
 impl InitialRecord {
+    /// Records the state of `name` before the job's first change, if it is one of the `private_names`.
+    pub(super) fn add_private_input(
+        &self,
+        name: &OutputName,
+        find_current: impl Fn() -> Result<Option<Entry>>,
+    ) -> Result<()> {
+        if name.is_outside() && self.has_file(name, READ_SUFFIX)? && !self.has_file(name, "")? {
+            self.write_state(name, InitialState::from_entry(find_current()?.as_ref()))?;
+        }
+        Ok(())
+    }
+
     fn list_changed_inputs(
         &self,
         worker_index: u32,
@@ -143,7 +165,7 @@ impl InitialRecord {
         for (name, first_version) in list.inputs {
             if (first_version.is_shared || is_same_host) && first_version.is_changed(&name) {
                 let revision = read_revision(&name);
-                changed.insert(name, ChangedInput { first_version, revision, copy_path: None });
+                changed.insert(name, ChangedInput { first_version, revision, copy: None });
             }
         }
         list.lookups.statuses.remove_unchanged_names();
@@ -156,30 +178,44 @@ impl InitialRecord {
         name: &OutputName,
         input: &mut ChangedInput,
         is_read: bool,
+        process_id: u32,
     ) -> Result<Option<PathBuf>> {
-        let Some(content) = &input.first_version.content else {
-            let entry = self.find_entry(name, find_current_entry(name))?;
-            if is_read {
-                self.check_content(name, entry.as_ref())?;
-            }
-            return Ok(entry.map(|entry| entry.path).filter(|path| path.starts_with(&self.root)));
-        };
-        if input.copy_path.is_none() {
-            let path = self.root.join(generate_unique_name("outside-copy"));
+        let path = self.root.join(generate_unique_name("outside-copy"));
+        if let (None, Some(content)) = (&input.copy, &input.first_version.content) {
             let result = File::create_new(&path).and_then(|mut file| {
                 file.write_all(content)?;
                 input.first_version.attributes.apply(&file)
             });
             result.context("write", &path)?;
-            input.copy_path = Some(path);
+        } else if input.copy.is_none() {
+            let entry = self.find_entry(name, find_current_entry(name))?;
+            if is_read {
+                self.check_content(name, entry.as_ref())?;
+            }
+            let shared_path = entry.map(|entry| entry.path).filter(|it| it.starts_with(&self.root));
+            let is_edited = input.first_version.identity.find_metadata(name.as_path()).is_some();
+            match shared_path {
+                // Every restore needs the record's copy, so that cannot follow the edit.
+                Some(source) if is_edited && !self.is_changed(name)? => {
+                    copy_file(&source, &path).context("copy", &source)?;
+                }
+                shared_path => return Ok(shared_path),
+            }
         }
-        Ok(input.copy_path.clone())
+        let copy = input.copy.get_or_insert(OutsideCopy::new(path));
+        copy.reader_ids.insert(process_id);
+        Ok(Some(copy.path.clone()))
     }
 }
 
 impl Workspace {
     /// Answers a `call` for which [`is_input_report`] holds.
-    pub fn serve_input_report(&mut self, call: &PathCall, may_use_files: bool) -> Result<Reply> {
+    pub fn serve_input_report(
+        &mut self,
+        call: &PathCall,
+        process_id: u32,
+        may_use_files: bool,
+    ) -> Result<Reply> {
         match (self.initialization.view, self.initialization.record.clone()) {
             (View::Recording(_), _)
                 if has_flag(call, INPUT_READ_FLAG) || self.initialization.may_repeat_caller =>
@@ -200,10 +236,23 @@ impl Workspace {
                 Ok(Reply::Unchanged)
             }
             (View::Repeating(_) | View::Resuming, Some(record)) => {
-                self.redirect_outside_input(call, &record, may_use_files)
+                self.redirect_outside_input(call, &record, process_id, may_use_files)
             }
             _ => Ok(Reply::Done),
         }
+    }
+
+    /// Runs at the end of a repeated initialization, and at each later seal.
+    pub(super) fn update_outside_copies(&self, clients: &Clients) -> Result<()> {
+        for (name, input) in self.initialization.outside_inputs.changed.iter().flatten() {
+            if let Some(copy) = &input.copy
+                && let Some(metadata) = input.first_version.identity.find_metadata(name.as_path())
+            {
+                let ids = Vec::from_iter(clients.values().flat_map(Client::iterate_process_ids));
+                copy.follow_edit(name.as_path(), &metadata, &ids)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the outside name to which `call` leads, unless staging has a version or a whiteout of it.
@@ -233,6 +282,7 @@ impl Workspace {
         &mut self,
         call: &PathCall,
         record: &InitialRecord,
+        process_id: u32,
         may_use_files: bool,
     ) -> Result<Reply> {
         let inputs = &mut self.initialization.outside_inputs;
@@ -282,7 +332,8 @@ impl Workspace {
         if may_be_own_change {
             return Ok(Reply::Unchanged);
         }
-        let path = record.find_first_version(&name, input, has_flag(call, INPUT_READ_FLAG))?;
+        let path =
+            record.find_first_version(&name, input, has_flag(call, INPUT_READ_FLAG), process_id)?;
         Ok(path.map_or(default_reply, reply_with_path))
     }
 
@@ -327,8 +378,16 @@ impl Workspace {
                 && (is_public(metadata) || !is_temporary && !is_hidden)
                 && inputs.started_at.is_some_and(|time| !is_changed_since(metadata, time))
         };
-        let Some(entry) = find_current_entry(&name).filter(|it| is_input(&it.metadata)) else {
+        let entry = find_current_entry(&name);
+        let is_large = entry
+            .as_ref()
+            .is_some_and(|it| it.metadata.is_file() && it.metadata.len() > MAX_SMALL_FILE_BYTES);
+        let is_private = entry.as_ref().is_some_and(|it| !is_public(&it.metadata));
+        let Some(entry) = entry.filter(|it| is_input(&it.metadata)) else {
             inputs.recorded.remove(&name);
+            if is_large && is_private && !is_temporary {
+                inputs.private_names.insert(name);
+            }
             return;
         };
         if inputs.recorded.contains_key(&name) {
@@ -356,7 +415,9 @@ impl Workspace {
         }
         let revision = Revision::from_metadata(&entry.metadata);
         let attributes = Attributes::from_metadata(&entry.metadata);
-        let input = OutsideInput { revision, attributes, content, is_temporary, is_shared };
+        let identity = FileIdentity::from_metadata(&entry.metadata);
+        let input =
+            OutsideInput { revision, identity, attributes, content, is_temporary, is_shared };
         self.initialization.outside_inputs.recorded.insert(name, input);
     }
 }

@@ -25,6 +25,8 @@ pub struct SavedProgress {
     /// The code files that a successor does not find in the lists of `code_files`: those that ranks have mapped
     /// from the system's directories, and all if there is no shared file system.
     code_versions: CodeVersions,
+    /// The temporary files that steps have written; see `step_files`.
+    pub step_paths: Vec<OsString>,
     /// Whether a rank has got a new process in this generation.
     has_new_process: bool,
 }
@@ -34,7 +36,7 @@ impl SavedProgress {
     pub fn load(&mut self, bytes: &[u8]) {
         if !bytes.is_empty() {
             let code_versions: CodeVersions;
-            (self.commands, code_versions) =
+            (self.commands, code_versions, self.step_paths) =
                 postcard::from_bytes(bytes).expect("a verified record is well formed");
             self.code_versions.extend(code_versions);
         }
@@ -80,7 +82,8 @@ impl SavedProgress {
                 .update_saved_command(workspace, self.commands.entry(rank).or_default())?;
             client.rank_process_id.inspect(|&id| self.add_mapped_files(id));
         }
-        Ok(encode(&(&self.commands, &self.code_versions)))
+        workspace.update_outside_copies(clients)?;
+        Ok(encode(&(&self.commands, &self.code_versions, &self.step_paths)))
     }
 
     /// Call it once all local ranks have repeated their initialization, before the reset's round.
@@ -100,6 +103,6 @@ impl SavedProgress {
             let Some(saved) = self.commands.get(&rank) else { continue };
             client.command.check_repetition(workspace, rank, saved)?;
         }
-        Ok(())
+        workspace.update_outside_copies(clients)
     }
 }

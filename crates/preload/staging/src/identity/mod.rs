@@ -236,6 +236,15 @@ export! {
         read_with_shown_id(descriptor, result, || status::read_extended_status(at, path, flags, mask, result))
     };
 
+    // Like `stat`, with the numbers that the agent has assigned, even if this copy shows the kernel's.
+    fn respare_read_staged_status(path: Text, result: *mut libc::stat) -> c_int = {
+        match status::read_path_status(AT_FDCWD, path, result, 0) {
+            Ok(staged_id) => (*result).set_id((*result).get_kernel_status().compute_shown_id(staged_id)),
+            Err(error) => return error.report_failure(),
+        }
+        0
+    };
+
     // Makes each file of `changes` keep its numbers. The other threads must be suspended. Returns -1 if
     // no memory is left.
     fn respare_apply_inode_changes(changes: *const InodeChange, count: usize) -> c_int = {

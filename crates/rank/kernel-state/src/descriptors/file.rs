@@ -5,15 +5,16 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 use std::{fmt, fs, io};
 
 use respare_output_client::open_files::is_hidden_by_nfs;
-use respare_rank_ipc::ReferencedFile;
+use respare_rank_ipc::{ReferencedFile, file_time};
 use rustix::fs::{FileType, OFlags, Stat, major, minor};
 use serde::{Deserialize, Serialize};
 
 use super::locks::{self, Lock};
+use super::script::SavedScript;
 use super::{Description, OpenDescriptor, generated_file};
 use crate::error::{Context, Obstacle, check_result};
 use crate::locations::{Location, Locations};
@@ -85,7 +86,7 @@ impl FileVersion {
 
     pub fn get_modification_time(&self) -> SystemTime {
         let (seconds, nanoseconds) = self.modification_time;
-        SystemTime::UNIX_EPOCH + Duration::new(seconds.max(0) as u64, nanoseconds as u32)
+        file_time::convert_timespec(seconds, nanoseconds as u32)
     }
 }
 
@@ -115,6 +116,7 @@ enum Origin {
 pub struct NamedFile {
     path: SavedPath,
     origin: Origin,
+    script: Option<SavedScript>,
 }
 
 pub fn is_stateless_device(descriptor: &OpenDescriptor) -> bool {
@@ -200,7 +202,7 @@ impl NamedFile {
                             true => Origin::Input(FileVersion::new(&first.status)),
                             false => Origin::Output { needs_working_copy },
                         };
-                    return Ok(Some(Self { path, origin }));
+                    return Self::attach_script(path, origin, group).map(Some);
                 }
                 Origin::Input(version)
             }
@@ -215,12 +217,28 @@ impl NamedFile {
             }
         };
         locks::check_shared(group, locks)?;
-        Ok(Some(Self { path, origin }))
+        Self::attach_script(path, origin, group).map(Some)
+    }
+
+    fn attach_script(
+        path: SavedPath,
+        origin: Origin,
+        group: &[&OpenDescriptor],
+    ) -> Result<Self, Obstacle> {
+        let script = match origin {
+            Origin::Input(_) => SavedScript::capture(group).context("read a script")?,
+            _ => None,
+        };
+        Ok(Self { path, origin, script })
     }
 
     /// Returns a file of the output directory that only a mapping refers to.
     pub fn from_output_path(path: &Path) -> Self {
-        Self { path: SavedPath::new(path), origin: Origin::Output { needs_working_copy: true } }
+        Self {
+            path: SavedPath::new(path),
+            origin: Origin::Output { needs_working_copy: true },
+            script: None,
+        }
     }
 
     /// Makes an input that has changed since the cut refer to the result of `find_first_version`. A shell
@@ -229,7 +247,8 @@ impl NamedFile {
         &mut self,
         find_first_version: impl Fn(&Path) -> Option<PathBuf>,
     ) {
-        let Origin::Input(saved_version) = self.origin else { return };
+        let (Origin::Input(saved_version), None) = (&self.origin, &self.script) else { return };
+        let saved_version = *saved_version;
         let read_version = |path: &SavedPath| {
             Some(FileVersion::new(&rustix::fs::fstat(path.open_directly(OFlags::PATH).ok()?).ok()?))
         };
@@ -239,13 +258,15 @@ impl NamedFile {
             && let Some(version) =
                 read_version(&path).filter(|it| it.size_bytes == saved_version.size_bytes)
         {
-            *self = Self { path, origin: Origin::Input(version) };
+            *self = Self { path, origin: Origin::Input(version), script: None };
         }
     }
 
     pub fn restore(&self, descriptions: &[Description]) -> io::Result<()> {
         let restore_description = |description: &Description| {
-            let file = self.open(description.get_flags())?;
+            let file = self.open(description.get_flags()).or_else(|error| {
+                self.script.as_ref().ok_or(error)?.open_copy(description.get_flags())
+            })?;
             if matches!(self.origin, Origin::Generated { is_text: true }) && description.offset != 0
             {
                 if !description.get_flags().contains(OFlags::WRONLY) {

@@ -20,6 +20,7 @@ mod object;
 mod open_files;
 mod pipe;
 mod scratch;
+mod script;
 mod socket;
 mod stdin;
 mod tcp_pair;

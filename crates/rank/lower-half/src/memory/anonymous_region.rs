@@ -160,6 +160,7 @@ mod tests {
                 saved_bytes: saved_count * PAGE_BYTES,
                 guard_pages: Vec::new(),
                 modified_pages: Vec::new(),
+                tail: Default::default(),
             };
             let mappings = [
                 create_mapping(0..2048, WRITABLE, 1500),

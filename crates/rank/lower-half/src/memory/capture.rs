@@ -1,7 +1,7 @@
 //! Decides what an image holds of each mapping. Memory is saved unless it is known to be the lower
 //! half's, or to be in a file that other hosts have.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileTypeExt;
@@ -12,6 +12,7 @@ use respare_image_abi::vdso::is_stub;
 use respare_image_abi::{PAGE_BYTES, WINDOW, find_readable_prefix};
 use respare_kernel_state::{PrivateMapping, SharedMapping};
 
+use super::file_tail::{FileTail, MAX_TAIL_BYTES};
 use super::maps::{
     MappingStatistics, MapsEntry, PageMap, PageRanges, iterate_entries, list_resident_pages,
     read_proc_file,
@@ -92,6 +93,11 @@ pub(crate) fn capture_memory(
         superseded_files: Vec::new(),
         page_map: PageMap::open().map_err(describe_error)?,
         statistics: None,
+        code_inodes: iterate_entries(&maps)
+            .filter(|entry| entry.protection & libc::PROT_EXEC != 0)
+            .map(|entry| (entry.device, entry.inode))
+            .collect(),
+        remaining_tail_bytes: MAX_TAIL_BYTES,
         shared_mappings: Vec::new(),
     };
     let mut private_mappings = Vec::new();
@@ -176,6 +182,9 @@ struct Scan<'a> {
     superseded_files: Vec<(u64, &'a [u8])>,
     page_map: PageMap,
     statistics: Option<MappingStatistics>,
+    /// The devices and inodes of the loader's files, whose mappings never grow.
+    code_inodes: HashSet<((u32, u32), u64)>,
+    remaining_tail_bytes: usize,
     shared_mappings: Vec<SharedMapping>,
 }
 
@@ -273,6 +282,12 @@ impl<'a> Scan<'a> {
             Some(_) if entry.is_shared => Vec::new(),
             Some(_) => private_pages,
         };
+        let mut tail = FileTail::default();
+        if is_file_copy && !self.code_inodes.contains(&(entry.device, entry.inode)) {
+            // SAFETY: no thread of the upper half runs.
+            tail = unsafe { FileTail::capture(range.end, self.remaining_tail_bytes) }?;
+            self.remaining_tail_bytes -= tail.length;
+        }
         self.space.mappings.push(SavedMapping {
             range,
             protection: entry.protection,
@@ -285,6 +300,7 @@ impl<'a> Scan<'a> {
             saved_bytes: extents.iter().map(Range::len).sum(),
             guard_pages,
             modified_pages,
+            tail,
         });
         self.space.extents.extend(extents.into_iter().filter(|extent| !extent.is_empty()));
         Ok(())

@@ -2,8 +2,11 @@
 //! it would show zeros after `MADV_DONTNEED`.
 
 use std::ffi::CStr;
+use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::fd::{AsRawFd, FromRawFd};
+use std::os::unix::fs::FileExt;
 
 use libc::{MAP_NORESERVE, MAP_PRIVATE, PROT_READ, PROT_WRITE};
 use respare_image_abi::system_call::{check_result, invoke};
@@ -33,19 +36,28 @@ impl SavedMapping {
         // The image has all pages up to the end of the file, apart from the guard pages.
         let guard_bytes: usize = self.guard_pages.iter().map(Range::len).sum();
         let file_bytes = self.saved_bytes + guard_bytes;
-        if self.saved_bytes == 0
-            || getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < file_bytes as u64)
-        {
+        let max_bytes = getrlimit(Resource::Fsize).current.map_or(usize::MAX, |it| it as usize);
+        if self.saved_bytes == 0 || max_bytes < file_bytes {
             return Ok(());
         }
         let arguments = [FILE_NAME.as_ptr() as usize, libc::MFD_CLOEXEC as usize];
         // SAFETY: the name is a string. The descriptor is closed before any cut or restore lists it.
         unsafe {
             let file = check_result(invoke(libc::SYS_memfd_create, arguments))?;
-            let result = self.fill_and_map(file, file_bytes);
-            invoke(libc::SYS_close, [file]);
-            result
+            let file = File::from_raw_fd(file as i32);
+            self.fill_and_map(file.as_raw_fd() as usize, file_bytes)?;
+            match self.tail.length > 0 && self.range.len() + self.tail.length <= max_bytes {
+                true => self.append_tail(&file),
+                false => Ok(()),
+            }
         }
+    }
+
+    fn append_tail(&self, file: &File) -> io::Result<()> {
+        let start = self.range.len();
+        file.set_len((start + self.tail.length) as u64)?;
+        let mut pages = self.tail.pages.iter();
+        pages.try_for_each(|(offset, page)| file.write_all_at(page, (start + offset) as u64))
     }
 
     /// # Safety

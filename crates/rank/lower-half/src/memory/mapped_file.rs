@@ -15,7 +15,7 @@ use respare_image_abi::PAGE_BYTES;
 use respare_image_abi::system_call::{check_result, invoke};
 use respare_output_client::Agent;
 use respare_output_client::protocol::{Operation, PathCall, ProgramPath, Reply};
-use respare_rank_ipc::{FileDigest, ReferencedFile};
+use respare_rank_ipc::{FileDigest, ReferencedFile, file_time};
 use serde::{Deserialize, Serialize};
 
 use super::maps::{MappingStatistics, MapsEntry};
@@ -26,7 +26,8 @@ const PRELOAD_PREFIX: &[u8] = b"/memfd:respare-preload";
 pub(super) struct MappedFile {
     path: OsString,
     length: u64,
-    modified_at: Option<SystemTime>,
+    #[serde(with = "file_time")]
+    modified_at: SystemTime,
     digest: FileDigest,
 }
 
@@ -80,7 +81,7 @@ impl FileCatalog {
             // The wrapper script of another rank can have written it before this process started.
             (!is_scratch_file(entry.get_path())).then(|| FileDigest::compute(&file, &metadata))
         }))?;
-        let (path, modified_at) = (entry.get_path().into(), metadata.modified().ok());
+        let (path, modified_at) = (entry.get_path().into(), metadata.modified().ok()?);
         Some(MappedFile { path, length: metadata.len(), modified_at, digest })
     }
 
@@ -133,7 +134,8 @@ impl MappedFile {
         !self.path.as_bytes().starts_with(PRELOAD_PREFIX)
             && match std::fs::metadata(&self.path) {
                 Ok(visible) => {
-                    (visible.len(), visible.modified().ok()) != (self.length, self.modified_at)
+                    (visible.len(), visible.modified().ok())
+                        != (self.length, Some(self.modified_at))
                 }
                 Err(error) => {
                     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
@@ -146,7 +148,7 @@ impl MappedFile {
         (!self.path.as_bytes().starts_with(PRELOAD_PREFIX)).then(|| ReferencedFile {
             path: self.path.clone(),
             size_bytes: self.length,
-            modified_at: self.modified_at.unwrap_or(SystemTime::UNIX_EPOCH),
+            modified_at: self.modified_at,
         })
     }
 
@@ -154,7 +156,7 @@ impl MappedFile {
         metadata.len() == self.length
             && match self.digest {
                 FileDigest::Content(_) | FileDigest::Unknown
-                    if metadata.modified().ok() == self.modified_at =>
+                    if metadata.modified().ok() == Some(self.modified_at) =>
                 {
                     true
                 }

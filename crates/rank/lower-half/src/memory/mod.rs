@@ -3,6 +3,7 @@
 mod anonymous_region;
 mod capture;
 mod file_copy;
+mod file_tail;
 mod holder;
 mod mapped_file;
 mod maps;
@@ -55,6 +56,8 @@ struct SavedMapping {
     guard_pages: Vec<Range<usize>>,
     /// With `Backing::FileCopy`, the pages that the process has modified.
     modified_pages: Vec<Range<usize>>,
+    /// With `Backing::FileCopy`, the rest of the file.
+    tail: file_tail::FileTail,
 }
 
 /// What a page holds unless it is in an extent.

@@ -22,6 +22,8 @@ pub struct Location {
     directory: Option<CString>,
     /// The device and the inode in this generation.
     identity: Option<(u64, u64)>,
+    /// The numbers that staging keeps for the name when it makes a working copy.
+    staged_identity: Option<(u64, u64)>,
     /// The element of `paths` that named the file at the last cut.
     path_index: usize,
     /// The result of [`read_version`] at the last cut, if the file was an input.
@@ -48,6 +50,7 @@ impl Location {
             paths: paths.collect(),
             directory: base,
             identity: None,
+            staged_identity: None,
             path_index: 0,
             input_version: None,
         };
@@ -57,6 +60,7 @@ impl Location {
 
     pub fn record_identity(&mut self) {
         self.identity = read_identity(&self.paths[self.path_index]);
+        self.staged_identity = read_staged_identity(&self.paths[self.path_index]);
     }
 
     /// Returns whether the file is a device or a pipe, which rejects `fsync`.
@@ -67,10 +71,15 @@ impl Location {
             .any(|status| matches!(status.st_mode & libc::S_IFMT, libc::S_IFCHR | libc::S_IFIFO))
     }
 
-    /// Chooses a path that still names the file. An error completes "rank N ...".
-    pub fn select_path(&mut self) -> Result<(), String> {
+    /// Chooses a path that still names the file. For a reader, that can also be a working copy, whose changes
+    /// the agent checks. An error completes "rank N ...".
+    pub fn select_path(&mut self, is_read_only: bool) -> Result<(), String> {
         let is_same_file = |path: &CString| {
             read_identity(path).is_some_and(|found| self.identity.is_none_or(|own| own == found))
+                || is_read_only
+                    && self
+                        .staged_identity
+                        .is_some_and(|own| read_staged_identity(path) == Some(own))
         };
         self.path_index = self.paths.iter().rposition(is_same_file).ok_or_else(|| {
             format!("has {:?} open with MPI-IO, which has been removed or renamed", self.paths[0])
@@ -173,10 +182,19 @@ fn read_identity(path: &CStr) -> Option<(u64, u64)> {
     read_status(path).map(|status| (status.st_dev, status.st_ino))
 }
 
+fn read_staged_identity(path: &CStr) -> Option<(u64, u64)> {
+    read_status_with(c"respare_read_staged_status", path).map(|it| (it.st_dev, it.st_ino))
+}
+
 /// Uses the lower half's `stat`, which sees the staged files and can run while threads are suspended.
 fn read_status(path: &CStr) -> Option<libc::stat> {
+    read_status_with(c"stat", path)
+}
+
+/// `function` has the signature of `stat`.
+fn read_status_with(function: &CStr, path: &CStr) -> Option<libc::stat> {
     let mut status = MaybeUninit::<libc::stat>::uninit();
     let arguments = [path.as_ptr() as usize, status.as_mut_ptr() as usize, 0, 0];
     // SAFETY: `stat` fills `status` if it succeeds.
-    unsafe { (call_lower_symbol(c"stat", arguments)? as i32 == 0).then(|| status.assume_init()) }
+    unsafe { (call_lower_symbol(function, arguments)? as i32 == 0).then(|| status.assume_init()) }
 }

@@ -56,8 +56,9 @@ fn save_file(state: &mut State, handle: Handle) -> Result<(), String> {
                 .into(),
         );
     }
-    file.location.select_path()?;
-    if file.mode & MODE_READ_ONLY != 0 { file.location.record_input() } else { Ok(()) }
+    let is_read_only = file.mode & MODE_READ_ONLY != 0;
+    file.location.select_path(is_read_only)?;
+    if is_read_only { file.location.record_input() } else { Ok(()) }
 }
 
 fn reopen_file(state: &mut State, handle: Handle) {

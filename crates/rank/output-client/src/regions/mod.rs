@@ -7,11 +7,12 @@
 mod append_file;
 mod audit;
 mod held_files;
+mod restart_pointers;
 mod rollback;
 
 use std::fs::File;
-use std::os::fd::{AsFd, OwnedFd};
-use std::path::PathBuf;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{env, io};
 
@@ -20,6 +21,7 @@ use respare_types::{Epoch, Generation};
 pub use self::append_file::AppendFile;
 use self::audit::Audit;
 pub use self::held_files::{encode_changed_names, number_initial_files};
+pub use self::restart_pointers::{PointerState, WriterChange};
 use crate::protocol::LAUNCH_DIRECTORY_VARIABLE;
 use crate::symbols::{find_function, find_symbol};
 use crate::{OutputClient, OutputMode, StdoutFlusher};
@@ -45,6 +47,8 @@ pub struct RegionsOutput {
     pub restored_names: Vec<u8>,
     /// A redirected stdout, while descriptor 1 leads to `/dev/null`.
     suspended_stdout: Option<OwnedFd>,
+    /// A redirected stderr, while descriptor 2 leads to the agent's pipe for stdout.
+    suspended_stderr: Option<OwnedFd>,
 }
 
 impl RegionsOutput {
@@ -79,6 +83,7 @@ impl RegionsOutput {
             audit: None,
             restored_names: Vec::new(),
             suspended_stdout: None,
+            suspended_stderr: None,
         })
     }
 
@@ -123,7 +128,7 @@ impl RegionsOutput {
         self.client.wait_for_round(None, self.progress_hook).map(drop)
     }
 
-    /// Discards stdout until [`Self::resume_stdout`] or [`Self::enter_step`]. What a program
+    /// Discards stdout and a redirected stderr until [`Self::finish_restart_files`]. What a program
     /// prints while it writes restart files depends on where the epochs fall.
     pub fn discard_stdout(&mut self) -> io::Result<()> {
         self.flusher.flush_stdout()?;
@@ -131,14 +136,26 @@ impl RegionsOutput {
             self.suspended_stdout = Some(io::stdout().as_fd().try_clone_to_owned()?);
             rustix::stdio::dup2_stdout(File::options().write(true).open("/dev/null")?)?;
         }
-        self.client.discard_stdout()
+        self.client.discard_stdout()?;
+        if held_files::is_staged_descriptor(libc::STDERR_FILENO) {
+            // The agent keeps the discarded bytes if the rank fails.
+            let pipe_path = format!("/proc/self/fd/{}", self.client.get_descriptor().as_raw_fd());
+            self.suspended_stderr = Some(io::stderr().as_fd().try_clone_to_owned()?);
+            rustix::stdio::dup2_stderr(File::options().write(true).open(pipe_path)?)?;
+        }
+        Ok(())
     }
 
-    /// Ends [`Self::discard_stdout`].
-    pub fn resume_stdout(&mut self) -> io::Result<()> {
+    /// Ends [`Self::discard_stdout`], and undoes the updates of pointers to the restart files in `directory`.
+    pub fn finish_restart_files(&mut self, directory: Option<&Path>) -> io::Result<()> {
         self.flusher.flush_stdout()?;
         self.suspended_stdout.take().map(rustix::stdio::dup2_stdout).transpose()?;
-        self.client.resume_stdout()
+        self.suspended_stderr.take().map(rustix::stdio::dup2_stderr).transpose()?;
+        self.client.resume_stdout()?;
+        while let Some(change) = self.client.take_writer_change()? {
+            directory.map_or(Ok(()), |directory| change.undo_pointer_update(directory))?;
+        }
+        Ok(())
     }
 
     /// Ends the output of `epoch`, or ends the job if a restore of this cut could be wrong.
