@@ -577,8 +577,12 @@ impl Server {
         let is_current = generation == timeline.generation;
         // A rank that has yet to notice a rollback continues in its old directory.
         let mut old_workspace = (!is_current).then(|| timeline.workspace.derive(generation));
-        let must_wait =
-            is_current && !timeline.rounds.may_use_files(is_reinitializing, client.get_cut_epoch());
+        // A deferred seal waits for a wrapper's command, which must therefore not wait for the seal.
+        let cut_epoch = match self.deferred_seal {
+            Some(_) if client.is_call_of_running_command(call) => Epoch(0),
+            _ => client.get_cut_epoch(),
+        };
+        let must_wait = is_current && !timeline.rounds.may_use_files(is_reinitializing, cut_epoch);
         if let Operation::AnnounceWriteLog { address, is_restored } = call.request.operation {
             client.add_write_log(call.process_id, address, is_restored);
             if is_restored && is_current {
@@ -684,6 +688,9 @@ impl Server {
                 let saved = timeline.saved_progress.get_command(client.rank);
                 let obstacle = client.command.record_tree_cut(workspace, *has_image, saved);
                 obstacle.map_or(Reply::Done, |text| Reply::Path(text.into()))
+            }
+            Operation::TakeWriterChange => {
+                timeline.step_files.writer_changes.take_change(client.rank, workspace)
             }
             Operation::FindLostCreation => {
                 let paths = &mut client.unstaged_files.temporary_paths;
@@ -826,6 +833,10 @@ impl Server {
                 let implied_renames = workspace.list_implied_renames(path_call, &located)?;
                 let label = client.page.label.load(Acquire);
                 let is_step = is_current && ![INITIALIZATION_LABEL, DISCARD_LABEL].contains(&label);
+                if is_current && label == DISCARD_LABEL && !is_reinitializing {
+                    let changes = &mut timeline.step_files.writer_changes;
+                    changes.record_call(client.rank, path_call, &located)?;
+                }
                 if is_step && !client.unstaged_files.temporary_paths.is_imaged {
                     if awaits_record && find_temporary_path(&located.target.location).is_some() {
                         return Err(OutputError::Frozen);

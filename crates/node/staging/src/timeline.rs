@@ -177,6 +177,10 @@ impl Timeline {
             let is_abstention = self.rounds.start_round();
             if round == Round::Reset {
                 self.saved_progress.check_repetition(&self.workspace, clients)?;
+                if let Some(record) = &self.record {
+                    let paths = &self.saved_progress.step_paths;
+                    self.step_files.create_placeholders(paths, record, &self.workspace)?;
+                }
                 self.workspace.record_changed_directories();
                 self.record.iter().try_for_each(|it| self.workspace.copy_moved_files(it))?;
             }
@@ -376,6 +380,7 @@ impl Timeline {
         record.step_files.clone_from(&self.step_files.labels);
         record.held_names = Vec::from_iter(self.sealer.held_names.iter().cloned());
         record.generation = self.generation;
+        self.saved_progress.step_paths = self.step_files.list_paths();
         record.saved_progress = self.saved_progress.encode_update(&self.workspace, clients)?;
         let preceding_bytes = record.ranks.iter().map(|state| state.stdout_length).sum();
         let changes = std::mem::take(&mut self.changes);

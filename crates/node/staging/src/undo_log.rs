@@ -60,10 +60,12 @@ enum Original {
     },
     File {
         mode: u32,
+        #[serde(with = "respare_rank_ipc::file_time")]
         modification_time: SystemTime,
     },
     UncopiedFile {
         length: u64,
+        #[serde(with = "respare_rank_ipc::file_time")]
         modification_time: SystemTime,
     },
     /// No snapshot of regions holds the path, so only a rollback to this epoch or an earlier one removes it.

@@ -4,7 +4,7 @@
 //! `MPI_Init` before it knows the application's numbers, so until then the lower half uses
 //! [`RESERVED_NUMBERS`], whose free entries hold placeholders that keep the application out.
 
-use std::ffi::CString;
+use std::ffi::{CString, OsStr};
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
@@ -18,8 +18,9 @@ use respare_image_abi::placeholders::{
     RESERVED_NUMBERS, duplicate_descriptor, fill_range, open_placeholder,
 };
 use respare_image_abi::system_call::{check_result, invoke};
+use respare_output_client::open_files::is_working_copy;
 use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::fs::{OFlags, Stat};
+use rustix::fs::{FileType, OFlags, Stat};
 use rustix::io::{DupFlags, FdFlags};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -33,6 +34,7 @@ const LAUNCHER_PREFIXES: [&str; 9] =
     ["PMI", "MPI", "I_MPI_", "OMPI_", "HYD", "PALS_", "ALPS_", "SLURM_", "FLUX_"];
 const ACCESS_TIMEOUT: Duration = Duration::from_secs(1);
 const PLACEHOLDER_BIT: u64 = 2;
+const REGULAR_FILE_BIT: u64 = 4;
 
 /// For each number 0, or the [`compute_identity`] of the lower half's descriptor. The identity
 /// reveals a descriptor that the application has replaced.
@@ -56,7 +58,19 @@ pub fn borrow_descriptor(number: RawFd) -> BorrowedFd<'static> {
 }
 
 fn compute_identity(status: &Stat) -> u64 {
-    (status.st_ino ^ status.st_dev.rotate_left(40)) << 2 | 1
+    let is_regular_file = FileType::from_raw_mode(status.st_mode) == FileType::RegularFile;
+    let type_bit = if is_regular_file { REGULAR_FILE_BIT } else { 0 };
+    (status.st_ino ^ status.st_dev.rotate_left(40)) << 3 | type_bit | 1
+}
+
+/// When the process makes a working copy of a file, staging moves all its readers there, also those of MPI-IO.
+fn is_moved_reader(number: RawFd) -> bool {
+    let descriptor = borrow_descriptor(number);
+    get_identity(number) & (REGULAR_FILE_BIT | PLACEHOLDER_BIT) == REGULAR_FILE_BIT
+        && rustix::fs::fcntl_getfl(descriptor).is_ok_and(|it| !it.intersects(OFlags::ACCMODE))
+        && rustix::io::fcntl_getfd(descriptor).is_ok_and(|it| it.contains(FdFlags::CLOEXEC))
+        && rustix::fs::readlink(format!("/proc/self/fd/{number}"), Vec::new())
+            .is_ok_and(|path| is_working_copy(OsStr::from_bytes(path.as_bytes()).as_ref()))
 }
 
 fn record_descriptor(number: RawFd, extra_bits: u64) {
@@ -265,7 +279,9 @@ impl ExclusiveAccess {
         });
         for number in list_descriptor_numbers(candidates.map(|(number, _)| number))? {
             let status = rustix::fs::fstat(borrow_descriptor(number))?;
-            if get_identity(number) & !PLACEHOLDER_BIT != compute_identity(&status) {
+            if get_identity(number) & !PLACEHOLDER_BIT != compute_identity(&status)
+                && !is_moved_reader(number)
+            {
                 descriptors.push((number, status));
             }
         }

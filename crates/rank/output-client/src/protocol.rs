@@ -114,6 +114,8 @@ pub enum Operation {
     /// The tree manager of a rank with regions has answered a cut. Answered with a text that completes
     /// "rank N ..." if its files forbid the image, or else with [`Reply::Done`].
     ReportTreeCut { has_image: bool },
+    /// Answered with an encoded `WriterChange` of the rank's restart writer, or else with [`Reply::Done`].
+    TakeWriterChange,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -289,9 +289,11 @@ impl ProtectedRank {
         is_valid: bool,
         regions: Vec<RegionView<'_>>,
     ) -> Result<()> {
-        self.timeline.restart_write_directory = None;
+        let directory = self.timeline.restart_write_directory.take();
         self.flush_output();
-        self.output.resume_stdout().map_err(Error::wrap_io(STAGE_OUTPUT))?;
+        self.output
+            .finish_restart_files(directory.as_deref())
+            .map_err(Error::wrap_io(STAGE_OUTPUT))?;
         let mut changed_names = encode_changed_names();
         let state = create_live_state(regions, &mut changed_names);
         self.link.send(&RankMessage::RestartFilesWritten { is_valid, size: state.get_size() })?;
