@@ -24,7 +24,7 @@ also one that the program neither blocks nor handles. `signal-probe` notices onl
 A cut is refused if another process's signal is pending that has a fatal default action, or is a crash signal (`check_fatal_signals`). The masks of the
 program's threads are not known there. A process that reaches its next cut has survived the signal, so each number refuses only one cut.
 
-Left: the members of a rank's process tree load a new lower half at each cut, so they cannot remember that, and still save such a signal.
+[Wrappers](bug-fatal-signal-in-wrapper-cut-is-saved.md) have the same check.
 
 ## Cost
 

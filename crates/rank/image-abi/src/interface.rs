@@ -43,6 +43,8 @@ pub enum Task<'a> {
         link: RawFd,
         resume: ResumeFunction,
         watched_paths: &'a [WatchedPath],
+        /// The mask of the thread that the cut has interrupted.
+        blocked_signals: u64,
     },
     RestoreMember {
         link: RawFd,

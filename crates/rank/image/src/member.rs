@@ -93,6 +93,10 @@ fn take_cut(suspension: &Suspension, link: UnixStream, context: *mut c_void) {
     // A restored process has another descriptor.
     let link = ManuallyDrop::new(link);
     let actions = SignalActions::read();
+    // SAFETY: `context` is that of the handler, and a `sigset_t` starts with the kernel's mask.
+    let blocked_signals = unsafe {
+        (&raw const (*context.cast::<libc::ucontext_t>()).uc_sigmask).cast::<u64>().read()
+    };
     let obstacle = (suspension.obstacle.as_deref().zip(Some(true)))
         .or(staging::find_obstacle().zip(Some(false)))
         .or(interpose::prepare_cut())
@@ -100,7 +104,7 @@ fn take_cut(suspension: &Suspension, link: UnixStream, context: *mut c_void) {
     let is_restored = suspension.run_as_suspended(|thread, thread_obstacle| {
         let refusal = match obstacle.or(thread_obstacle.zip(Some(false))) {
             Some((obstacle, is_transient)) => Some((obstacle.to_owned(), is_transient)),
-            None => send_image(&link, thread)
+            None => send_image(&link, thread, blocked_signals)
                 .err()
                 .map(|error| (format!("cannot be split for images: {error}"), true)),
         };
@@ -119,9 +123,14 @@ fn take_cut(suspension: &Suspension, link: UnixStream, context: *mut c_void) {
 }
 
 /// Returns once the rank has closed `link`.
-fn send_image(link: &UnixStream, thread: &ThreadState) -> io::Result<()> {
+fn send_image(link: &UnixStream, thread: &ThreadState, blocked_signals: u64) -> io::Result<()> {
     let watched_paths = &interpose::list_watched_paths();
-    let task = Task::SaveMember { link: link.as_raw_fd(), resume: resume_process, watched_paths };
+    let task = Task::SaveMember {
+        link: link.as_raw_fd(),
+        resume: resume_process,
+        watched_paths,
+        blocked_signals,
+    };
     let mut prepared = PreparedLowerHalf::prepare(task, environment::list_start_variables())?;
     send_message(link, &SuspensionReply::Suspended, None)?;
     // The second libc must find the thread's rseq registration taken.

@@ -193,7 +193,7 @@ impl ProcessAudit {
         Ok(KernelState {
             files: files?,
             attributes,
-            signal_sources: signal_sources?.check_fatal_signals()?,
+            signal_sources: signal_sources?.check_new_fatal_signals()?,
             first_start_time: self.locations.first_start_time,
             first_process_ids: self.first_process_ids,
         })

@@ -26,13 +26,17 @@ pub struct MemberState {
 
 impl MemberState {
     /// Every open descriptor but `link` is the member's.
-    pub fn capture(link: RawFd, watched_paths: &[WatchedPath]) -> Result<Self, Obstacle> {
+    pub fn capture(
+        link: RawFd,
+        watched_paths: &[WatchedPath],
+        blocked_signals: u64,
+    ) -> Result<Self, Obstacle> {
         let numbers = list_descriptor_numbers(RESERVED_NUMBERS).context("list descriptors")?;
         let numbers = numbers.into_iter().filter(|&number| number != link);
         Ok(Self {
             descriptors: MemberDescriptor::capture_all(numbers, watched_paths)?,
             attributes: ProcessAttributes::capture()?,
-            signal_sources: SignalSources::capture(&[])?,
+            signal_sources: SignalSources::capture(&[])?.check_fatal_signals(blocked_signals)?,
         })
     }
 

@@ -105,20 +105,28 @@ impl SignalSources {
         Ok(sources)
     }
 
-    /// Refuses an image whose restores could all die of a pending signal. A process that lives until its next cut
-    /// blocks that signal, so each number refuses one cut.
-    pub fn check_fatal_signals(self) -> Result<Self, Obstacle> {
-        static SURVIVED_MASK: AtomicU64 = AtomicU64::new(0);
-        let numbers =
-            self.signals.iter().filter(|it| it.may_be_fatal()).map(|it| it.0[NUMBER_INDEX]);
-        let mask = numbers.fold(0, |mask, signal| mask | 1 << (signal - 1));
-        match mask & !SURVIVED_MASK.fetch_or(mask, Relaxed) {
+    fn compute_fatal_mask(&self) -> u64 {
+        let signals = self.signals.iter().filter(|signal| signal.may_be_fatal());
+        signals.fold(0, |mask, signal| mask | 1 << (signal.0[NUMBER_INDEX] - 1))
+    }
+
+    /// Refuses an image whose restores could all die of a pending signal that is not among `blocked_signals`.
+    pub fn check_fatal_signals(self, blocked_signals: u64) -> Result<Self, Obstacle> {
+        match self.compute_fatal_mask() & !blocked_signals {
             0 => Ok(self),
             mask => {
                 let signal = mask.trailing_zeros() + 1;
                 Err(Obstacle::transient(format!("has signal {signal} pending, which can end it")))
             }
         }
+    }
+
+    /// The same for a rank, whose masks the cut does not know. A rank that lives until its next cut blocks the
+    /// signal, so each number refuses one cut.
+    pub fn check_new_fatal_signals(self) -> Result<Self, Obstacle> {
+        static SURVIVED_SIGNALS: AtomicU64 = AtomicU64::new(0);
+        let survived_signals = SURVIVED_SIGNALS.fetch_or(self.compute_fatal_mask(), Relaxed);
+        self.check_fatal_signals(survived_signals)
     }
 
     /// All signals must be blocked in all threads.

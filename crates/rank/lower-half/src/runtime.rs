@@ -62,8 +62,8 @@ pub unsafe fn start_runtime(handshake_address: usize) -> ! {
             let runtime = Box::leak(Box::new(join_agent(handshake, catalog, links)));
             handshake.lower_half = Some(INTERFACE.get_or_init(|| runtime));
         }
-        Task::SaveMember { link, resume, watched_paths } => {
-            tree::save_member(link, catalog, resume, watched_paths)
+        Task::SaveMember { link, resume, watched_paths, blocked_signals } => {
+            tree::save_member(link, catalog, resume, watched_paths, blocked_signals)
         }
         Task::RestoreMember { link, release_thread } => {
             release_thread();

@@ -31,13 +31,14 @@ pub(crate) fn save_member(
     mut catalog: FileCatalog,
     resume: ResumeFunction,
     watched_paths: &[WatchedPath],
+    blocked_signals: u64,
 ) {
     // SAFETY: the upper half owns the descriptor, and does not run.
     let link = ManuallyDrop::new(unsafe { UnixStream::from_raw_fd(link) });
     if receive_message::<()>(&*link).is_err() {
         return;
     }
-    let result = send_image(&link, &mut catalog, resume, watched_paths);
+    let result = send_image(&link, &mut catalog, resume, watched_paths, blocked_signals);
     if let Err(obstacle) = &result {
         let _ = send_message(&*link, &CaptureReply::Err(obstacle.clone()), None);
         let _ = link.shutdown(std::net::Shutdown::Write);
@@ -51,9 +52,10 @@ fn send_image(
     catalog: &mut FileCatalog,
     resume: ResumeFunction,
     watched_paths: &[WatchedPath],
+    blocked_signals: u64,
 ) -> Result<MemberState, Obstacle> {
     announce_member().map_err(create_obstacle)?;
-    let state = MemberState::capture(link.as_raw_fd(), watched_paths)?;
+    let state = MemberState::capture(link.as_raw_fd(), watched_paths, blocked_signals)?;
     let memory = capture_memory(catalog, &[], std::iter::empty(), |_| true);
     let mut memory = memory.map_err(Obstacle::permanent)?;
     if memory.has_shared_huge_pages() {
