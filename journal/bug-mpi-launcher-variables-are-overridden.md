@@ -23,9 +23,16 @@ environment.
 
 ## Fix
 
-Open. The finder proposes: Apply the proxy's variables before `configure_libraries`, and append its LD_PRELOAD to
-respare's list.
+`Proxies::apply_variables` runs before respare sets any default, so the launcher's variables count as the user's. Its
+`LD_PRELOAD` replaces the inherited list, and respare's libraries follow it.
+
+The launcher's `-wdir` is still ignored, and is a known issue: a proxy's directory does not show whether the user or the
+launcher's fallback has chosen it.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `mpi-launcher-variables-are-overridden`, which is expected to fail.
+Case `mpi-launcher-variables-are-overridden`.

@@ -23,9 +23,13 @@ which the drained node belongs (`status` shows it).
 
 ## Fix
 
-Open. The finder proposes: Query the batch host of the drained node's own Slurm job before the drain, and warn if that
-job has other nodes in the respare job.
+Before the drain, `list_needed_batch_hosts` asks the nodes for their Slurm jobs. `drain` warns for the batch host of the
+owner, and of each job that has both a drained node and a remaining one.
+
+## Cost
+
+One request to each node per `drain`, and one `scontrol` per such job.
 
 ## Test
 
-Case `slurm-drain-of-joined-batch-host-ends-job`, which is expected to fail.
+Case `slurm-drain-of-joined-batch-host-ends-job`.

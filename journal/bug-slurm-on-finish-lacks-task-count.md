@@ -24,9 +24,15 @@ save_script_variables does not pass the script's values to the agents either.
 
 ## Fix
 
-Open. The finder proposes: Remove nothing in the launcher. Pass the script's values of those variables to the agents
-under a prefix, as for the withheld ones, and restore them there.
+`list_script_task_variables` gives `--on-finish` the task variables of the script. The launcher has them, and passes
+them to its steps under a prefix, for the agent that runs the command after the loss of the batch host. `SLURM_TASK_PID`
+stays unset, since it can name a process of another host. `--spare-command` still gets none, because its `sbatch` would
+export them to a job of another shape.
+
+## Cost
+
+About ten more variables per agent.
 
 ## Test
 
-Case `slurm-on-finish-lacks-task-count`, which is expected to fail.
+Case `slurm-on-finish-lacks-task-count`.

@@ -28,9 +28,16 @@ only copy. The take-over path keeps the logs in the same situation (`undelivered
 
 ## Fix
 
-Open. The finder proposes: After EPIPE, keep the job directory and name the ranks' logs on stderr (which may be the same
-broken pipe), at least if this command has received a termination signal or has seen its script exit.
+The job directory is removed only if all of stdout was delivered. Otherwise it stays, and a message names the ranks'
+logs. The text cannot reach `tee`: it may not be printed before its epoch is saved, and `tee` has exited by then.
+
+Keeping the logs only after a termination signal was rejected: a reader can also die of a full disk or of its own
+signal.
+
+## Cost
+
+`respare run ... | head` leaves a job directory with the logs, if the reader exits before the last write.
 
 ## Test
 
-Case `slurm-sigterm-discards-stdout-behind-tee`, which is expected to fail.
+Case `slurm-sigterm-discards-stdout-behind-tee`.

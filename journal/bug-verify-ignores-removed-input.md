@@ -23,9 +23,18 @@ run has a separate output directory, so a removed input leaves only a tombstone 
 
 ## Fix
 
-Open. The finder proposes: Compare the tombstones of each run, those of outside names too, and the directories with
-their modes.
+`compare/entries.rs` compares the directories with their modes, and the removed inputs. An input counts as removed if it
+or an ancestor has a tombstone and the name is not published, so the result does not depend on where the epochs fall. A
+directory that exists in only some runs is reported only if it is empty; otherwise its entries are, and `--ignore-files`
+applies to them.
+
+The first attempt passed only the variant with a directory: `--method step` never ended its jobs, so their tombstones
+and directory modes stayed in the staging directory. It now ends them.
+
+## Cost
+
+One more walk of each run's output (counted, not timed).
 
 ## Test
 
-Case `verify-ignores-removed-input`, which is expected to fail.
+Case `verify-ignores-removed-input`.

@@ -2,20 +2,33 @@
 
 #![forbid(unsafe_code)]
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
 use std::process::{self, Command};
 
 use rustix::fs::{MemfdFlags, memfd_create};
 
-const PRELOAD_VARIABLE: &str = "LD_PRELOAD";
+pub const PRELOAD_VARIABLE: &str = "LD_PRELOAD";
 
 /// Returns the value that the variable `name` will have in `command`.
 pub fn get_variable(command: &Command, name: &str) -> Option<OsString> {
     let configured = command.get_envs().find(|(other, _)| *other == name);
     configured.map_or_else(|| std::env::var_os(name), |(_, value)| value.map(Into::into))
+}
+
+/// Makes `command` preload `libraries` first, in place of those that it inherits. A list that was set for the
+/// command alone has precedence, as `-x` of one application has under `mpiexec`.
+pub fn replace_inherited_libraries(command: &mut Command, libraries: &OsStr) {
+    let inherited = std::env::var_os(PRELOAD_VARIABLE).unwrap_or_default();
+    let list = get_variable(command, PRELOAD_VARIABLE).unwrap_or_default();
+    if let Some(added) = list.as_bytes().strip_prefix(inherited.as_bytes())
+        && added.first().is_none_or(|&byte| byte == b' ')
+    {
+        command.env(PRELOAD_VARIABLE, OsString::from_iter([libraries, OsStr::from_bytes(added)]));
+    }
 }
 
 /// It must outlive every process that is to load it.

@@ -22,7 +22,7 @@ use crate::context::GenerationContext;
 pub(crate) const YIELD_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/yield.so"));
 
 /// No rank gets it, because Intel's tuner times the algorithms of a reduction in turn.
-pub(crate) const INTEL_TUNING_VARIABLE: &str = "I_MPI_TUNING_MODE";
+const INTEL_TUNING_VARIABLE: &str = "I_MPI_TUNING_MODE";
 
 /// The variables of the launcher that started the agent, such as `srun --mpi=pmix`. They describe
 /// the agent's own job step, which a rank must not join.

@@ -180,6 +180,9 @@ impl ProcessManager {
     /// rank must inherit under the same numbers.
     pub fn configure_rank(&mut self, rank: Rank, command: &mut Command) -> Vec<OwnedFd> {
         environment::remove_launcher_variables(command);
+        if let Server::Launcher(proxies) = &self.server {
+            proxies.apply_variables(rank, command);
+        }
         environment::configure_libraries(&self.context, rank, command);
         let descriptors = match &mut self.server {
             Server::BuiltIn { pmi, pmix } => {

@@ -385,6 +385,18 @@ impl OutputDirectory {
         Ok(())
     }
 
+    /// Returns the names of the inputs that the jobs which have ended have removed. A name can have been
+    /// published since, and that of a directory stands for its entries too.
+    pub fn list_removed_inputs(&self) -> Result<Vec<OutputName>> {
+        let mut names = Vec::new();
+        for path in list_directory(&self.get_hidden_path(INPUTS_DIRECTORY))? {
+            if path.extension() == Some(TOMBSTONE_EXTENSION.as_ref()) {
+                names.extend(read_marker(&path)?.as_deref().and_then(OutputName::from_path));
+            }
+        }
+        Ok(names)
+    }
+
     /// Keeps the tombstones of inputs from `retired`, the staging directory of the ended job.
     pub(crate) fn keep_input_tombstones(&self, retired: &Path) -> Result<()> {
         for tombstone in list_directory(&retired.join(TOMBSTONES_DIRECTORY))? {

@@ -1,6 +1,7 @@
 //! Cancels a Slurm job that has lost its batch host. Slurm would keep its nodes until the time limit,
 //! waiting for the script to exit.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::{Duration, Instant};
@@ -190,10 +191,16 @@ pub fn cancel_own_job(
     }
 }
 
-/// Returns the host that runs the script of the Slurm job which has `job`, while that runs.
-pub fn find_batch_host(output_directory: &Path, job: JobId) -> anyhow::Result<Option<String>> {
-    let Some((owner, _)) = read_owner(output_directory, job) else { return Ok(None) };
-    Ok(query_batch_job(owner)?.map(|batch_job| batch_job.batch_host))
+/// Returns the hosts that run the scripts of the Slurm jobs `slurm_job_ids`, and of the one which has `job`,
+/// if its `output_directory` is known.
+pub fn list_batch_hosts(
+    output_directory: Option<&Path>,
+    job: JobId,
+    mut slurm_job_ids: BTreeSet<u32>,
+) -> anyhow::Result<Vec<String>> {
+    slurm_job_ids.extend(output_directory.and_then(|path| Some(read_owner(path, job)?.0)));
+    let batch_jobs = slurm_job_ids.into_iter().filter_map(|id| query_batch_job(id).transpose());
+    batch_jobs.map(|batch_job| Ok(batch_job?.batch_host)).collect()
 }
 
 /// Omits the steps of a single node that is not among `node_names`, which Slurm keeps listing.

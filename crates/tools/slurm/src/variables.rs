@@ -24,6 +24,8 @@ pub const STEP_ID_VARIABLES: [&str; 2] = ["SLURM_STEP_ID", "SLURM_STEPID"];
 pub(crate) const RANK_STEP_VARIABLE: &str = "SLURM_STEP_RESPARE_ID";
 /// `srun` exports every variable whose name begins with `SLURM`.
 const WITHHELD_PREFIX: &str = "SLURM_STEP_RESPARE_WITHHELD_";
+/// In a step of respare, it precedes the names of the script's own [`STEP_VARIABLES`].
+const SCRIPT_PREFIX: &str = "SLURM_STEP_RESPARE_SCRIPT_";
 
 /// Returns whether `name` is among the words of `patterns`, in which a `*` ends a prefix.
 pub fn matches_any(name: &OsStr, patterns: &str) -> bool {
@@ -53,8 +55,25 @@ pub(crate) fn remove_variables(command: &mut Command, is_removed: impl Fn(&OsStr
     }
 }
 
+fn strip_prefix<'a>(name: &'a OsStr, prefix: &str) -> Option<&'a OsStr> {
+    name.as_bytes().strip_prefix(prefix.as_bytes()).map(OsStr::from_bytes)
+}
+
 fn strip_withheld_prefix(name: &OsStr) -> Option<&OsStr> {
-    name.as_bytes().strip_prefix(WITHHELD_PREFIX.as_bytes()).map(OsStr::from_bytes)
+    strip_prefix(name, WITHHELD_PREFIX)
+}
+
+/// Returns the [`STEP_VARIABLES`] of the job script, such as its `SLURM_NTASKS`. `SLURM_TASK_PID` is
+/// omitted, since the script's process can be on another host.
+pub fn list_script_task_variables() -> Vec<(OsString, OsString)> {
+    let saved_variables = Vec::from_iter(
+        env::vars_os()
+            .filter_map(|(name, value)| Some((strip_prefix(&name, SCRIPT_PREFIX)?.into(), value))),
+    );
+    if !saved_variables.is_empty() {
+        return saved_variables;
+    }
+    env::vars_os().filter(|(name, _)| is_step_variable(name) && name != "SLURM_TASK_PID").collect()
 }
 
 /// Returns the variable by which the script keeps `srun` from exporting all its variables, if any.
@@ -87,6 +106,9 @@ pub(crate) fn save_script_variables(srun: &mut Command) {
             Some(value) => srun.arg("--set-variable").args([name, &escape_argument(&value)]),
             None => srun.arg("--unset-variable").arg(name),
         };
+    }
+    for (name, value) in list_script_task_variables() {
+        srun.env(OsString::from_iter([SCRIPT_PREFIX.as_ref(), &*name]), value);
     }
     if find_export_restriction().is_some() {
         // Unlike arguments, variables are not visible to other users.

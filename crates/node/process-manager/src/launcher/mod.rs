@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use procfs::process::Process;
 use respare_net::frame::read_frame;
+use respare_preload::{PRELOAD_VARIABLE, replace_inherited_libraries};
 use respare_rank_ipc::environment::{APPLICATION_INDEX, PMI_RELAY};
 use respare_types::Rank;
 use respare_types::ranks::{ProgramEnding, RankFailure};
@@ -254,6 +255,21 @@ impl Proxies {
         self.parent_pids.iter().any(|(&pid, &parent_pid)| find_parent_pid(pid) != Some(parent_pid))
     }
 
+    /// Gives `command` the variables of the launcher in place of those that it inherits. Call it before any
+    /// default is set.
+    pub fn apply_variables(&self, rank: Rank, command: &mut Command) {
+        // A removed variable describes the agent's task, and the launcher gives the rank's.
+        let explicit_variables = command.get_envs().filter(|(_, value)| value.is_some());
+        let explicit_names = Vec::from_iter(explicit_variables.map(|(name, _)| name.to_owned()));
+        for (name, value) in &self.handovers[&rank].0.variables {
+            if !explicit_names.contains(name) {
+                command.env(name, value);
+            } else if name == PRELOAD_VARIABLE {
+                replace_inherited_libraries(command, value);
+            }
+        }
+    }
+
     /// Returns the descriptors that the rank must inherit.
     pub fn configure_rank(
         &mut self,
@@ -263,15 +279,6 @@ impl Proxies {
     ) -> Vec<OwnedFd> {
         let (handover, descriptors) =
             self.handovers.remove(&rank).expect("each local rank is configured once");
-        // The other removed variables describe the agent's task, and the launcher gives the rank's.
-        let explicit_names: Vec<OsString> = command
-            .get_envs()
-            .filter(|(name, value)| value.is_some() || *name == environment::INTEL_TUNING_VARIABLE)
-            .map(|(name, _)| name.to_owned())
-            .collect();
-        command.envs(
-            handover.variables.into_iter().filter(|(name, _)| !explicit_names.contains(name)),
-        );
         // The launcher has started one application, the proxy.
         if context.application_ends.len() > 1 {
             let index = find_application_index(&context.application_ends, rank.0);

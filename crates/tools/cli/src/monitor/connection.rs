@@ -1,6 +1,6 @@
 //! Finds a running job and asks one of its agents.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -18,6 +18,7 @@ use respare_publisher::directory::OutputDirectory;
 use respare_publisher::has_job_ended;
 use respare_publisher::liveness::has_live_agents;
 use respare_publisher::recent_stdout::{StdoutCursor, StdoutExcerpt};
+use respare_slurm::orphans::list_batch_hosts;
 use respare_types::{JobId, NodeId, Peer, Rank};
 
 use crate::network::resolve_address;
@@ -56,10 +57,16 @@ pub struct JobView {
 }
 
 impl JobView {
-    /// Returns `None` unless a batch script has launched the job, and its directory is known.
-    pub fn find_batch_host(&self) -> anyhow::Result<Option<String>> {
-        let Some(directory) = &self.directory else { return Ok(None) };
-        respare_slurm::orphans::find_batch_host(directory, self.state.job)
+    /// Returns the batch hosts that the job needs without `leaving_nodes`: that of its owner, and that of each
+    /// Slurm job which has both a leaving node and a remaining one.
+    pub fn list_needed_batch_hosts(&self, leaving_nodes: &[NodeId]) -> anyhow::Result<Vec<String>> {
+        let hosts = self.fetch_hosts(REQUEST_TIMEOUT)?;
+        let list_slurm_jobs = |is_leaving| {
+            let hosts = hosts.iter().filter(|(node, _)| leaving_nodes.contains(node) == is_leaving);
+            BTreeSet::from_iter(hosts.filter_map(|(_, details)| details.slurm_job))
+        };
+        let slurm_jobs = &list_slurm_jobs(true) & &list_slurm_jobs(false);
+        list_batch_hosts(self.directory.as_deref(), self.state.job, slurm_jobs)
     }
 
     /// Returns the nodes whose agents listen on `host`. If there are none, returns those that report

@@ -209,6 +209,17 @@ pub fn drain_nodes(
             "no spare can replace node {node}; start one with `respare agent` first"
         );
     }
+    // A node names its Slurm job only while it is a member.
+    let leaving_nodes = Vec::from_iter(members.keys().copied());
+    let batch_hosts = view.list_needed_batch_hosts(&leaving_nodes).unwrap_or_else(|error| {
+        crate::console::print_diagnostic(&format!(
+            "WARNING: cannot tell which host runs the job's batch script, and must stay up: {error:#}"
+        ));
+        Vec::new()
+    });
+    let batch_nodes = Vec::from_iter(
+        batch_hosts.iter().filter_map(|name| Some(find_member(&view, name).ok()?.node)),
+    );
     // A spare that leaves must not become a successor first.
     let mut requests = Vec::from_iter(members.values());
     requests.sort_by_key(|member| member.stripe.is_some());
@@ -216,14 +227,7 @@ pub fn drain_nodes(
         location.send_request(AdminRequest::Drain(member.node))?;
     }
     members.values().try_for_each(|member| wait_for_drain(location, &view, member))?;
-    let batch_host = view.find_batch_host().unwrap_or_else(|error| {
-        crate::console::print_diagnostic(&format!(
-            "WARNING: cannot tell which host runs the job's batch script, and must stay up: {error:#}"
-        ));
-        None
-    });
-    let batch_node = batch_host.and_then(|name| Some(find_member(&view, &name).ok()?.node));
-    let lines = members.keys().map(|&node| match batch_node == Some(node) {
+    let lines = members.keys().map(|&node| match batch_nodes.contains(&node) {
         true => format!(
             "Node {node} has left the job, but its host runs the batch script. Slurm ends the job if \
              that host reboots or is set DOWN, so keep it up until a take-over or the job's end."

@@ -213,9 +213,11 @@ pub fn run_job(
     {
         outcome = final_outcome.unwrap_or(outcome);
     }
-    // A spare that starts late reads the end of the job from its directory.
+    // The ranks' logs are the only copy of stdout that was not delivered. A spare that starts late reads
+    // the end of the job from its directory.
+    let is_delivered = matches!(stdout_result, Ok(true));
     let mut is_directory_needed = job.is_some()
-        && (!outcome.has_complete_output() || stdout_result.is_err() || spare_commands.is_some());
+        && (!outcome.has_complete_output() || !is_delivered || spare_commands.is_some());
     if let Some(job) = job {
         let directory = OutputDirectory::new(&options.output_directory, job);
         // Every agent that knew of the commit may have died.
@@ -236,11 +238,16 @@ pub fn run_job(
         respare_supervisor::remove_undo_log(job);
         // The logs have the same stdout, and what remains does no harm.
         let _ = std::fs::remove_dir_all(get_spool_directory(&options.output_directory, job));
-        if !stdout_journal::remove_journal(&options.output_directory, job) {
+        let omission = if !stdout_journal::remove_journal(&options.output_directory, job) {
+            Some("an earlier `respare run` of this job has not confirmed all of its stdout")
+        } else {
+            (outcome.has_complete_output() && matches!(stdout_result, Ok(false)))
+                .then_some("the reader of stdout has exited before the end of the text")
+        };
+        if let Some(omission) = omission {
             is_directory_needed = true;
             crate::console::print_diagnostic(&format!(
-                "an earlier `respare run` of this job has not confirmed all of its stdout; the ranks' \
-                 complete logs are in {}",
+                "{omission}; the ranks' complete logs are in {}",
                 options.output_directory.join(STDOUT_DIRECTORY).display()
             ));
         }

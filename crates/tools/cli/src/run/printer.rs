@@ -321,7 +321,7 @@ pub fn print_stdout(
     queue.is_suspended &= result.is_ok();
     let (merger, print_result) = printer.finish(&mut queue);
     match print_result.and(result) {
-        // The reader has seen enough, as `head` has, or the next launch prints the rest.
+        // The reader has exited, as `head` does, or the next launch prints the rest.
         Err(error) if is_broken_pipe(&error) => {
             return Ok(false);
         }

@@ -3,6 +3,7 @@
 
 mod bytes;
 mod dataset;
+mod entries;
 mod filter;
 mod line;
 mod part;
@@ -69,6 +70,8 @@ pub fn compare_outputs(
         fs::metadata(expected.join(name)).and_then(|file| file.modified()).ok()
     });
     let mut output = OutputComparison::default();
+    entries::compare_directories(&directories, filter, &mut output.data_files)?;
+    entries::compare_removals(&directories, filter, &mut output.data_files)?;
     for name in names {
         let label = name.display().to_string();
         if filter.excludes_file(&name) {
@@ -81,12 +84,7 @@ pub fn compare_outputs(
             has_log_name(&name) && files.iter().flatten().all(|it| !it.content.contains(&0));
         let comparison = if is_log { &mut output.logs } else { &mut output.data_files };
         let Some(files) = require_all(&label, files, comparison) else { continue };
-        if files[0].mode != files[1].mode {
-            let (expected, actual) = (files[0].mode, files[1].mode);
-            comparison
-                .differences
-                .push(format!("{label} has mode {actual:o}, expected {expected:o}"));
-        }
+        compare_modes(&label, files[0].mode, files[1].mode, comparison);
         if files.iter().all(|file| file.content == files[0].content) {
             comparison.compared_byte_count += files[0].content.len();
         } else {
@@ -94,6 +92,12 @@ pub fn compare_outputs(
         }
     }
     Ok(output)
+}
+
+fn compare_modes(label: &str, expected: u32, actual: u32, comparison: &mut Comparison) {
+    if actual != expected {
+        comparison.differences.push(format!("{label} has mode {actual:o}, expected {expected:o}"));
+    }
 }
 
 /// `versions` are those of the expected run, the actual run and the repetitions. Returns them if

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
+use respare_publisher::{claim_output_directory, mark_job_finished};
 use respare_shard::BufferPool;
 use respare_supervisor::SupervisorConfig;
 use respare_types::event::Outcome;
@@ -69,7 +70,7 @@ impl<'a> Runner<'a> {
         let output_directory =
             self.config.output_directory.join(format!("{}-{kind}", self.run_count));
         start_capture(&output_directory)?;
-        respare_publisher::claim_output_directory(&output_directory, self.config.job, false)?;
+        claim_output_directory(&output_directory, self.config.job, false)?;
         let config =
             SupervisorConfig { output_directory: output_directory.clone(), ..self.config.clone() };
         let job = Job::spawn(config, self.pool.clone())?;
@@ -81,6 +82,10 @@ impl<'a> Runner<'a> {
             failure: None,
         };
         let result = job.run_schedule(schedule, &mut run);
+        if result.is_ok() && !schedule.ends_early {
+            // The end of a job gives its directories their modes, and keeps the records of removed inputs.
+            mark_job_finished(&run.output_directory, self.config.job, &Outcome::Succeeded)?;
+        }
         finish_capture(&run.output_directory, self.settings)?;
         let stderr_lines =
             std::mem::take(&mut *self.stderr_lines.lock().expect("no holder panics"));
