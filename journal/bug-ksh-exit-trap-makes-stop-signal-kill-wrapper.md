@@ -15,7 +15,9 @@ With a trap for `EXIT`, ksh93 catches every fatal signal, with the handler that 
 ## Fix
 
 Open. Dropping the signal for such a shell [lost its real traps](bug-ksh-wrapper-misses-trapped-signal.md). The supervisor could let a rank
-that has a handler outlive a wrapper which dies of the forwarded signal.
+that has a handler outlive a wrapper which dies of the forwarded signal. That was rejected: the trap for `EXIT` would clean up beside the running model, and the job
+would succeed without the rest of its script. Under `strace`, ksh 93u+m/1.0.4 makes the same calls of `sigaction` for SIGUSR1 with and without a trap for it, so
+only its private memory tells.
 
 ## Cost
 

@@ -22,9 +22,13 @@ a restore.
 
 ## Fix
 
-Open. The finder proposes: the first is known once an epoch publishes a change of such an input, so refuse or warn then.
-For the second, keep the rank's first process id under regions too, or warn at the first cut if a created name contains
-it.
+Open, with [a warning](bug-regions-initialization-gives-no-warning.md). The read has no right version, since a header and a counter have
+[the same calls](bug-resumed-rank-confuses-counter-and-parameter.md), and stdio reads the whole file for either. An early stop would refuse jobs that finish without a failure.
+The first process id was not tried: regions have no second libc, so MPI would get it too, and needs the real one for its transfers within a node.
+
+## Cost
+
+None.
 
 ## Test
 

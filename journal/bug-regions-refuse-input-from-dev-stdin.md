@@ -26,7 +26,7 @@ still hold records that later steps read, and a restore would give them the firs
 
 ## Cost
 
-[A second open starts at the first byte](bug-regions-reopened-stdin-starts-at-first-byte.md) there, as on 4d09dfa5. A
+[A second open](bug-regions-reopened-stdin-starts-at-first-byte.md) there needed its own fix. A
 wrapper of a Rust or static program that reads `/dev/stdin` needs `--snapshot regions`.
 
 ## Test

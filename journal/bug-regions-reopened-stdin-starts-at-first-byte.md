@@ -19,8 +19,16 @@ bug-regions-refuse-input-from-dev-stdin.md.
 
 ## Fix
 
-Open. The finder proposes: Use a pipe, and let the audit know which bytes were read through descriptor 0.
+Stdin stays a file, which programs can rewind. An open of `/dev/stdin`, `/dev/fd/N` or `/proc/self/fd/N` that leads to it returns a duplicate
+(`preload/staging/src/descriptors/stdin.rs`). The audit accepts the position at which the process has started, or has closed such a duplicate before
+its first checkpoint call, since no buffer holds bytes then. A step's read is refused, where it used to get the first bytes.
+
+Left: a static program, and `freopen` of `stdin` itself, still start at the first byte.
+
+## Cost
+
+One `lseek` per process. A wrapper that has read `/dev/stdin` and passes stdin on has no image, as after any other read of it.
 
 ## Test
 
-Case `regions-reopened-stdin-starts-at-first-byte`, which is expected to fail.
+Case `regions-reopened-stdin-starts-at-first-byte`, also with a program's two opens, a restore, and a step's read.

@@ -30,7 +30,7 @@ Left: an executable or library that is first used after the first epoch, and rep
 
 ## Cost
 
-Counted: one read of up to 1 MiB per open input of a member and cut. An image grows by its open scripts.
+Counted: one read per open input of a member and cut. An image grows by its open scripts.
 
 ## Test
 

@@ -1,5 +1,7 @@
 //! Follows the program's descriptors from their opening to their closing, and moves them to other files.
 
+pub(crate) mod stdin;
+
 use core::ffi::{CStr, c_int};
 
 use libc::{O_ACCMODE, O_NONBLOCK, O_RDONLY, SEEK_CUR, SEEK_SET};
@@ -85,7 +87,7 @@ pub(crate) fn move_locked_listing(descriptor: c_int, path: &CStr, staged_id: Fil
 /// Call it after an open of `path` or of the path in `message` has returned `descriptor`, which can be -1.
 pub(crate) fn track_open(descriptor: c_int, message: &Message, path: &CStr) {
     identity::keep_identity(descriptor, message.get_payload().map(|_| message.identity.id));
-    if message.is_input && descriptor >= 0 {
+    if !stdin::share_position(descriptor, path) && message.is_input && descriptor >= 0 {
         // If this fails, the agent still notices a change at the next cut.
         let _ =
             move_descriptor(descriptor, message.get_path().unwrap_or(path), O_RDONLY | INPUT_FLAG);
@@ -153,7 +155,7 @@ pub(crate) fn close_file(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_
     }
     let close = || {
         appends::record_close(descriptor);
-        close()
+        stdin::track_close(descriptor, close)
     };
     if report_close(descriptor) { close_writable_file(descriptor, close) } else { close() }
 }

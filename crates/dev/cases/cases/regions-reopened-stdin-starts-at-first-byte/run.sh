@@ -11,3 +11,6 @@ timeout -s KILL 100 "$respare" run --ranks 1 --snapshot regions -- \
     sh -c 'head -c 4 "$1" > first; head -c 4 "$1" > second; exec "$0" second < /dev/null' "$model" "$name" \
     < input > ../stdout 2> ../stderr || { cat ../stderr; exit 2; }
 grep -qx 'parameter 2.5' ../stdout || { echo "WRONG: the second open has read $(cat second), expected 2.5"; exit 1; }
+
+MPICC=mpicc.mpich compile_c
+python3 "$case_directory/case.py" "$build_directory" "$work_directory" "$model"

@@ -3,6 +3,7 @@
 //! The saved regions and the epoch's files belong to the first names. A name from `$$`, `mktemp` or the
 //! clock would continue them with other values.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -13,8 +14,12 @@ use respare_publisher::error::{OutputError, Result};
 use respare_publisher::name::OutputName;
 
 use super::View;
+use super::record::{FLAG_VALUE, InitialRecord};
 use crate::location::LocatedCall;
 use crate::workspace::{Entry, Workspace};
+
+/// Of the root, once the job has warned of a name with a process id.
+const WARNING_SUFFIX: &str = ".name-warning";
 
 /// `difference` completes "the repeated initialization ...".
 pub fn report_divergence(difference: String) -> OutputError {
@@ -43,6 +48,13 @@ fn is_creating_call(call: &PathCall) -> bool {
     }
 }
 
+/// A number of one or two digits is more often a rank or an index.
+fn contains_process_id(name: &OutputName, process_id: u32) -> bool {
+    let file_name = name.as_path().file_name().unwrap_or_default().as_bytes();
+    let mut numbers = file_name.split(|byte| !byte.is_ascii_digit());
+    process_id >= 100 && numbers.any(|digits| digits == process_id.to_string().as_bytes())
+}
+
 fn read_link_target(entry: Option<Entry>) -> Result<Option<PathBuf>> {
     entry.filter(|it| it.metadata.is_symlink()).map_or(Ok(None), |link| read_marker(&link.path))
 }
@@ -59,13 +71,41 @@ impl Workspace {
         };
         match (self.initialization.view, &self.initialization.record) {
             // The lookup gives the name a state in the record.
-            (View::Recording(_), _) => drop(self.find_lower(name)?),
+            (View::Recording(_), _) => {
+                let is_new = self.find_lower(name)?.is_none();
+                if is_new
+                    && self.initialization.may_repeat_caller
+                    && contains_process_id(name, self.journal_writer.process_id)
+                {
+                    self.initialization.lock_recording().process_names.insert(name.clone());
+                }
+            }
             (View::Repeating(_), Some(record))
                 if target.entry.is_none() && record.read_state(name)?.is_none() =>
             {
                 self.initialization.new_names.insert(name.clone());
             }
             _ => {}
+        }
+        Ok(())
+    }
+
+    /// Runs at the first seal. `names` contain the process id of their creator.
+    pub(super) fn warn_of_process_names(
+        &self,
+        record: &InitialRecord,
+        names: &BTreeSet<OutputName>,
+    ) -> Result<()> {
+        for name in names {
+            if self.find_staged(name)?.is_some()
+                && !self.is_mpi_scratch_file(name)
+                && record.create_marker(&OutputName::default(), WARNING_SUFFIX, FLAG_VALUE)?
+            {
+                tracing::warn!(
+                    "the initialization has created \"{name}\"; if that name has its process id, the first failure \
+                     will end the job, so choose a constant name, or use --snapshot image"
+                );
+            }
         }
         Ok(())
     }

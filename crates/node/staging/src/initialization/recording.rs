@@ -20,6 +20,8 @@ pub struct Recording {
     /// The files that ranks have opened after they asked whether they resume, each with whether an open
     /// was read-only.
     inputs: BTreeMap<OutputName, bool>,
+    /// The new names that contain the process id of their creator.
+    pub process_names: BTreeSet<OutputName>,
     /// Whether a step may have changed a file.
     pub has_early_steps: bool,
     pub race_results: RaceResults,
@@ -59,6 +61,7 @@ impl Recording {
             return Ok(Vec::new());
         }
         record.create_directory()?;
+        workspace.warn_of_process_names(record, &self.process_names)?;
         let mut copy_totals = CopyTotals::default();
         for (name, &state) in &self.states {
             match state {

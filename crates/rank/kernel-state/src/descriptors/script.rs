@@ -33,12 +33,18 @@ impl SavedScript {
         {
             return Ok(None);
         }
-        let mut content = vec![0; first.status.st_size as usize];
-        let length = rustix::io::pread(borrow_descriptor(first.number), &mut content[..], 0)?;
+        let read_start = |length| {
+            let mut bytes = vec![0; length];
+            let count = rustix::io::pread(borrow_descriptor(first.number), &mut bytes[..], 0)?;
+            io::Result::Ok((count == length).then_some(bytes))
+        };
         let extension = first.path.extension().unwrap_or_default();
-        let is_script =
-            content.starts_with(b"#!") || SCRIPT_EXTENSIONS.iter().any(|it| extension == *it);
-        Ok((is_script && length == content.len()).then_some(Self(content)))
+        if SCRIPT_EXTENSIONS.iter().all(|it| extension != *it)
+            && read_start(2)?.is_none_or(|it| it != b"#!")
+        {
+            return Ok(None);
+        }
+        Ok(read_start(first.status.st_size as usize)?.map(Self))
     }
 
     pub fn open_copy(&self, flags: OFlags) -> io::Result<OwnedFd> {

@@ -57,7 +57,10 @@ impl FileTail {
         let mut tail = Self { length: readable.len(), pages: Vec::new() };
         let mut page = [0; PAGE_BYTES];
         for offset in (0..tail.length).step_by(PAGE_BYTES) {
-            memory.read_exact_at(&mut page, (range.start + offset) as u64)?;
+            // Another process can truncate the file.
+            if memory.read_exact_at(&mut page, (range.start + offset) as u64).is_err() {
+                return Ok(Self::default());
+            }
             if page != [0; PAGE_BYTES] {
                 tail.pages.push((offset, ByteBuf::from(page)));
             }

@@ -13,6 +13,7 @@ use rustix::process::{WaitId, WaitIdOptions, waitid};
 
 use super::held_files;
 use crate::open_files::{Descriptor, list_descriptors, list_open_files, parse_path};
+use crate::symbols::find_function;
 use crate::{OutputClient, stdin};
 
 /// The start of the paths of anonymous memory, and of the databases that glibc's name service holds
@@ -24,6 +25,8 @@ pub(super) struct Audit {
     is_rust_api: bool,
     /// The working directory at the first checkpoint call, which a restore reaches again.
     working_directory: PathBuf,
+    /// A restore reaches this position in the job's stdin again, and the program has no unread bytes before it.
+    stdin_position: u64,
 }
 
 /// Returns the name of a staged file, or else `path`.
@@ -50,7 +53,16 @@ fn inspect_descriptor(descriptor: &Descriptor) -> Option<(FileType, i64)> {
 
 impl Audit {
     pub fn record_initial_state(is_rust_api: bool) -> io::Result<Self> {
-        Ok(Self { is_rust_api, working_directory: fs::read_link("/proc/self/cwd")? })
+        // SAFETY: the library that stages files defines the function with this signature.
+        let get_position = unsafe {
+            find_function::<extern "C" fn() -> i64>(c"respare_staging_get_unbuffered_position")
+        };
+        let stdin_position = get_position.map_or(0, |get_position| get_position() as u64);
+        Ok(Self {
+            is_rust_api,
+            working_directory: fs::read_link("/proc/self/cwd")?,
+            stdin_position,
+        })
     }
 
     /// Returns the state and its remedy, which complete "rank N ...".
@@ -87,7 +99,7 @@ impl Audit {
             let Some((file_type, offset)) = inspect_descriptor(&descriptor) else { continue };
             let is_stdin = descriptor.number == libc::STDIN_FILENO;
             let is_in_use = || match stdin::is_job_stdin(io::stdin()) {
-                true => !matches!(stdin::get_position(io::stdin()), Ok(0)),
+                true => stdin::get_position(io::stdin()).ok() != Some(self.stdin_position),
                 false => file_type == FileType::Fifo || offset > 0,
             };
             if is_stdin && is_in_use() {
@@ -103,9 +115,7 @@ impl Audit {
                 FileType::RegularFile if descriptor.is_writable => {
                     is_staged && held_files::contains_descriptor(descriptor.number)
                 }
-                FileType::RegularFile => {
-                    offset == 0 && (is_stdin || self.is_rust_api && !is_staged)
-                }
+                FileType::RegularFile => is_stdin || offset == 0 && self.is_rust_api && !is_staged,
                 FileType::Directory => offset == 0,
                 FileType::Fifo => !path.starts_with(b"/"),
                 _ => true,

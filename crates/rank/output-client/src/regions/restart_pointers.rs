@@ -14,6 +14,16 @@ use serde::{Deserialize, Serialize};
 
 const MAX_POINTER_BYTES: u64 = 4096;
 
+/// The writer of another rank can remove or create the name at any time.
+fn tolerate_other_writer<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    match result {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists) => {
+            Ok(T::default())
+        }
+        result => result,
+    }
+}
+
 /// The state of a name that can be a pointer.
 #[derive(Serialize, Deserialize)]
 pub enum PointerState {
@@ -31,6 +41,10 @@ pub enum PointerState {
 impl PointerState {
     /// Returns `None` if `path` is no pointer, by its type or length.
     pub fn read(path: &Path) -> io::Result<Option<Self>> {
+        tolerate_other_writer(Self::read_entry(path))
+    }
+
+    fn read_entry(path: &Path) -> io::Result<Option<Self>> {
         let metadata = match path.symlink_metadata() {
             Err(error)
                 if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
@@ -71,6 +85,10 @@ pub struct WriterChange {
 impl WriterChange {
     /// Restores the previous state if the writer has replaced it by a text that contains `directory`.
     pub(super) fn undo_pointer_update(self, directory: &Path) -> io::Result<()> {
+        tolerate_other_writer(self.restore_pointer(directory))
+    }
+
+    fn restore_pointer(self, directory: &Path) -> io::Result<()> {
         let (path, directory) = (Path::new(&self.path), directory.as_os_str().as_bytes());
         let Some(state) = PointerState::read(path)? else { return Ok(()) };
         let (text, previous_text) = (state.get_text(), self.previous_state.get_text());

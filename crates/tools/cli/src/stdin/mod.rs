@@ -20,7 +20,8 @@ pub use self::spool::{Scope, Spool};
 /// Returns the function that sets the stdin of rank 0. `ram_directory` gets a socket.
 ///
 /// As under `mpiexec`, stdin is a pipe, since an open of `/dev/stdin` would start a file at its first byte.
-/// With `has_regions`, only a file shows that descriptor 0 itself was never read, which a snapshot needs.
+/// With `has_regions`, only a file shows that descriptor 0 itself was never read, which a snapshot needs. The
+/// preloaded library then makes such an open continue at its position.
 pub fn create_configurator(
     spool: Spool,
     ram_directory: &Path,
