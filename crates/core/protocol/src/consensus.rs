@@ -1,5 +1,8 @@
 //! The Raft group of the voters. The log is in memory: a restarted agent is a new Raft member.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use protobuf::Message as _;
 use raft::eraftpb::{
     self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
@@ -37,6 +40,12 @@ pub(crate) struct Consensus {
     applied_term: u64,
     /// A transfer of the leadership. Raft would ignore it before the preceding entries are applied.
     campaign_request: Option<eraftpb::Message>,
+    /// The time of the last call of `take_output`, which each heartbeat carries and its answer echoes.
+    output_time: Duration,
+    /// The last term that this member has led, and a time before it has sent that term's first entry.
+    led_term: (u64, Duration),
+    /// For each voter, the time of the last heartbeat of that term that it has answered.
+    echoed_times: BTreeMap<u64, Duration>,
 }
 
 impl Consensus {
@@ -70,7 +79,14 @@ impl Consensus {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let raft = RawNode::new(&config, storage, &logger).expect("the configuration is valid");
-        Self { raft, applied_term: 0, campaign_request: None }
+        Self {
+            raft,
+            applied_term: 0,
+            campaign_request: None,
+            output_time: Duration::ZERO,
+            led_term: Default::default(),
+            echoed_times: BTreeMap::new(),
+        }
     }
 
     /// Advances Raft's clock. `position` is this voter's position among the voters.
@@ -86,6 +102,10 @@ impl Consensus {
         let Ok(message) = eraftpb::Message::parse_from_bytes(bytes) else { return false };
         let is_acknowledgement = message.term == self.raft.raft.term
             && matches!(message.get_msg_type(), MsgAppendResponse | MsgHeartbeatResponse);
+        if is_acknowledgement && let Ok(time) = postcard::from_bytes(&message.context) {
+            let latest = self.echoed_times.entry(message.from).or_default();
+            *latest = (*latest).max(time);
+        }
         match message.get_msg_type() {
             MessageType::MsgTimeoutNow => self.campaign_request = Some(message),
             _ => self.step_raft(message),
@@ -126,6 +146,22 @@ impl Consensus {
         (raft.state == StateRole::Leader && self.applied_term == raft.term).then_some(raft.term)
     }
 
+    /// While `get_leader_term` has a result, returns the last time at which no later leader is known to
+    /// have been elected, because a quorum has since answered in this term.
+    pub fn get_confirmed_time(&self) -> Duration {
+        let raft = &self.raft.raft;
+        let is_confirmed = |time: &Duration| {
+            let voters = self.echoed_times.iter().filter(|&(_, echoed)| echoed >= time);
+            raft.prs().has_quorum(&voters.map(|(&voter, _)| voter).chain([raft.id]).collect())
+        };
+        let times = self.echoed_times.values().copied().chain([self.output_time]);
+        times.filter(is_confirmed).fold(self.led_term.1, Duration::max)
+    }
+
+    pub fn get_applied_index(&self) -> u64 {
+        self.raft.raft.raft_log.applied
+    }
+
     /// Returns whether every proposal is applied.
     pub fn is_idle(&self) -> bool {
         self.raft.raft.raft_log.applied == self.raft.raft.raft_log.last_index()
@@ -153,7 +189,8 @@ impl Consensus {
     }
 
     /// Stores, sends and applies everything that is ready.
-    pub fn take_output(&mut self) -> RaftOutput {
+    pub fn take_output(&mut self, now: Duration) -> RaftOutput {
+        self.output_time = now;
         let mut output = RaftOutput::default();
         self.process_ready(&mut output);
         if let Some(request) = self.campaign_request.take() {
@@ -165,6 +202,11 @@ impl Consensus {
 
     fn process_ready(&mut self, output: &mut RaftOutput) {
         while self.raft.has_ready() {
+            let term = self.raft.raft.term;
+            if self.raft.raft.state == StateRole::Leader && self.led_term.0 != term {
+                self.led_term = (term, self.output_time);
+                self.echoed_times.clear();
+            }
             let mut ready = self.raft.ready();
             let mut messages = ready.take_messages();
             let storage = self.raft.store().clone();
@@ -222,7 +264,11 @@ impl Consensus {
         }
     }
 
-    fn queue_message(&mut self, message: eraftpb::Message, output: &mut RaftOutput) {
+    fn queue_message(&mut self, mut message: eraftpb::Message, output: &mut RaftOutput) {
+        if message.msg_type == MessageType::MsgHeartbeat {
+            let time = postcard::to_stdvec(&self.output_time).expect("a time is serializable");
+            message.context = time.into();
+        }
         let is_snapshot = message.msg_type == MessageType::MsgSnapshot;
         if is_snapshot {
             // If the snapshot is lost, the follower rejects the next append and Raft sends another.

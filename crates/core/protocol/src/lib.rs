@@ -28,6 +28,6 @@ pub use entry::Entry;
 pub use fingerprint::Fingerprint;
 pub use message::{LostPort, MountFault, NetworkSample};
 pub use message::{MemberMessage, Message, Report, Speed};
-pub use node::{Action, AddressFailure, Input, Node, Request, SpeedProbe, Termination};
+pub use node::{Action, AddressFailure, Input, Lease, Node, Request, SpeedProbe, Termination};
 pub use seeds::{SeedSet, get_bootstrap_seed_limit};
 pub use state::JobState;

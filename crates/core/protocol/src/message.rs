@@ -11,7 +11,7 @@ use respare_types::{Epoch, Generation, Incarnation, JobId, Peer, TransferId};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Candidate, Entry};
-use crate::{Fingerprint, JobState, SeedSet};
+use crate::{Fingerprint, JobState, Lease, SeedSet};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -81,6 +81,8 @@ pub enum MemberMessage {
     Report {
         /// Grows with every report of an incarnation.
         sequence: u64,
+        /// On the sender's unadjusted clock.
+        sent_at: Duration,
         applied_index: u64,
         /// Whether the leader answers, and sends everything after `applied_index` again.
         is_heartbeat: bool,
@@ -128,6 +130,7 @@ pub struct Update {
     pub first_index: u64,
     pub entries: Vec<Arc<Entry>>,
     pub queries: Queries,
+    pub lease: Lease,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -22,6 +22,27 @@ struct PlantedBug {
 
 const BUGS: &[PlantedBug] = &[
     PlantedBug {
+        name: "a successor gets its lease before that of the fenced node has ended",
+        file: "node/lease.rs",
+        original: "now >= self.exclusive_at",
+        replacement: "(ORIGINAL || PLANTED)",
+        violation: "has the lease of worker",
+    },
+    PlantedBug {
+        name: "a new leader disregards the leases of earlier leaders",
+        file: "node/lease.rs",
+        original: "map_or(self.elected_at,",
+        replacement: "map_or(if PLANTED { Duration::ZERO } else { self.elected_at },",
+        violation: "has the lease of worker",
+    },
+    PlantedBug {
+        name: "a leader without a quorum grants leases",
+        file: "node/lease.rs",
+        original: "received_at.saturating_sub(self.confirmed_at)",
+        replacement: "ORIGINAL * u32::from(!PLANTED)",
+        violation: "has the lease of worker",
+    },
+    PlantedBug {
         name: "old parity is freed when the next epoch opens",
         file: "node/participant/mod.rs",
         original: "live_epochs.contains(&Some(epoch))",

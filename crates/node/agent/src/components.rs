@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use respare_coding::SEGMENT_BYTES;
 use respare_net::{Accepted, Dialer};
-use respare_protocol::{Input, JobState};
+use respare_protocol::{Input, JobState, Lease};
 use respare_shard::{BufferPool, MAX_FILE_DESCRIPTORS_PER_RANK, Shard};
 use respare_supervisor::{Supervisor, SupervisorConfig};
 use respare_transfer::{JobClock, TransferConfig, TransferEngine};
@@ -43,6 +44,7 @@ pub(crate) struct Components<'a> {
     /// The members at the last call of `respare_supervisor::hold_code_files`.
     code_file_holders: BTreeSet<Incarnation>,
     is_cut_off: bool,
+    lease_deadline: Instant,
 }
 
 impl<'a> Components<'a> {
@@ -88,6 +90,7 @@ impl<'a> Components<'a> {
             reserved_for,
             code_file_holders: BTreeSet::new(),
             is_cut_off: false,
+            lease_deadline: Instant::now(),
         })
     }
 
@@ -120,11 +123,20 @@ impl<'a> Components<'a> {
         self.early_commands.push(command);
     }
 
-    /// Pauses the ranks while their successors may be running. Call it after every poll of the node,
-    /// because the ranks also suspend themselves if the calls cease.
+    /// Call it after every poll of the node, whose clock counts from `started_at`.
+    pub fn set_lease(&mut self, lease: Lease, started_at: Instant) {
+        // Staging rejects what a fenced rank writes anywhere else, so other jobs need not wait.
+        if lease.is_exclusive || self.config.unprotected_directories.is_empty() {
+            self.lease_deadline = started_at + lease.expires_at;
+        } else {
+            self.lease_deadline = started_at;
+        }
+        self.supervisor.iter_mut().for_each(|it| it.renew_leases(self.lease_deadline));
+    }
+
+    /// Stops the ranks if the node stays cut off.
     pub fn set_cut_off(&mut self, is_cut_off: bool) {
         let Some(supervisor) = &mut self.supervisor else { return };
-        supervisor.renew_leases();
         if std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off {
             supervisor.set_ranks_paused(is_cut_off);
         }
@@ -135,7 +147,8 @@ impl<'a> Components<'a> {
     }
 
     /// Passes on everything that arrived while `supervisor` was starting.
-    pub fn install_supervisor(&mut self, supervisor: Supervisor) {
+    pub fn install_supervisor(&mut self, mut supervisor: Supervisor) {
+        supervisor.renew_leases(self.lease_deadline);
         self.early_commands.drain(..).for_each(|command| supervisor.send(command));
         self.early_connections.drain(..).for_each(|accepted| supervisor.accept(accepted));
         self.supervisor = Some(supervisor);

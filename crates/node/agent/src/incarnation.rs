@@ -570,6 +570,7 @@ impl EventLoop<'_> {
         let actions = self.node.poll_actions(self.started_at.elapsed());
         self.observe_state();
         self.observe_signal_obstacles();
+        self.components.set_lease(self.node.get_lease(), self.started_at);
         self.components.set_cut_off(self.node.is_cut_off());
         for action in actions {
             match action {

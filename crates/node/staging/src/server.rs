@@ -786,7 +786,7 @@ impl Server {
                 let directories = &self.unstaged_directories;
                 if (located.source.iter().chain([&located.target]))
                     .any(|end| directories.find_saved_path(&end.location).is_some())
-                    && self.lease.has_expired(Lease::read_clock())
+                    && self.lease.has_expired(Lease::read_clock)
                 {
                     return Err(OutputError::Locked);
                 }

@@ -240,7 +240,9 @@ impl EventLoop {
             }
             (Input::Output(event), Some(worker)) => worker.handle_output_event(event),
             (Input::AgentSignal(number), Some(worker)) => worker.record_agent_signal(number),
-            (Input::Tick, Some(worker)) if !self.is_paused => {
+            (Input::Tick, Some(worker))
+                if !self.is_paused && !self.context.lease_registry.has_expired() =>
+            {
                 worker.request_rollback_after_pause();
                 worker.check_ranks();
             }

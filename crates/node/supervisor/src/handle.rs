@@ -61,12 +61,11 @@ impl Supervisor {
         runtime.spawn(connection::accept_ranks(listener, inputs.clone()));
         let on_event = Arc::new(on_event);
         let has_direct_termination = Arc::<AtomicBool>::default();
-        let (lease_registry, lease_renewer) =
-            create_lease(config.failure_timeout, crate::watchdog::get_tick_interval(&config));
+        let (lease_registry, lease_renewer) = create_lease();
         let output = spawn_output_service(&config, inputs.clone())?;
         output.set_lease(lease_registry.node_lease.clone());
-        // Staging rejects what a fenced rank writes anywhere else.
-        if !config.unprotected_directories.is_empty() {
+        // A restored rank can come from an agent with other unprotected directories.
+        {
             let _guard = runtime.enter();
             let name = [output.get_socket_name(), lease::SOCKET_SUFFIX].concat();
             runtime.spawn(lease_registry.serve_processes(connection::bind_listener(&name)?));
@@ -109,16 +108,16 @@ impl Supervisor {
         self.has_direct_termination.load(Ordering::Relaxed) && !crate::is_termination_from_rank()
     }
 
-    /// Ends the ranks' leases, or that pause. A long pause stops the ranks and their descendants, and
+    /// Begins or ends the time without a coordinator. A long pause stops the ranks and their descendants, and
     /// then needs a rollback.
     pub fn set_ranks_paused(&self, is_paused: bool) {
-        self.lease_renewer.withhold_leases(is_paused);
         self.inputs.send(Input::SetPaused(is_paused));
     }
 
-    /// After the first call, the ranks suspend themselves unless it is repeated at every heartbeat.
-    pub fn renew_leases(&mut self) {
-        self.lease_renewer.renew_leases(Instant::now());
+    /// After the first call, the ranks suspend themselves at the last `deadline`. Repeat the call
+    /// periodically, since a step of the real-time clock can end the lease earlier.
+    pub fn renew_leases(&mut self, deadline: Instant) {
+        self.lease_renewer.renew_leases(deadline);
     }
 
     /// Reports the end of an outage of a network port.

@@ -129,6 +129,10 @@ fn build_command(context: &Context, identity: RankIdentity) -> io::Result<ChildC
         .env(environment::RANK, identity.rank.to_string())
         .env(environment::RANK_COUNT, config.layout.rank_count.to_string())
         .env(environment::GENERATION, identity.launch_generation.to_string());
+    // Staging rejects what a fenced rank writes anywhere else.
+    if !config.unprotected_directories.is_empty() {
+        command.env(crate::lease::SUFFIX_VARIABLE, crate::lease::SOCKET_SUFFIX);
+    }
     let mut child = ChildCommand::new(command);
     child.stdin = Some(File::open("/dev/null")?.into());
     child.niceness = config.rank_niceness;

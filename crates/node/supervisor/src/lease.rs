@@ -1,9 +1,7 @@
-//! Renews the ranks' [`Lease`] from the agent's control thread, whose silence gets the node fenced.
+//! Passes the node's [`Lease`] on to its ranks, from the agent's control thread.
 //!
 //! That thread must never wait for the supervisor's, so they share no lock.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -13,8 +11,10 @@ use tokio::net::UnixListener;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
 
-/// Follows the name of the output service's socket; `respare-staging-preload` has the same suffix.
+/// Follows the name of the output service's socket.
 pub(crate) const SOCKET_SUFFIX: &str = "-lease";
+/// Gives `respare-staging-preload` that suffix, if changes of files need the lease.
+pub(crate) const SUFFIX_VARIABLE: &str = "RESPARE_LEASE_SUFFIX";
 /// A process that has asked does not learn of an earlier end of the lease.
 const MAX_GRANT_TIME: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_nanos(Lease::POLL_INTERVAL.tv_nsec as u64);
@@ -30,31 +30,12 @@ pub(crate) struct LeaseRenewer {
     node_lease: Arc<Lease>,
     new_ranks: UnboundedReceiver<Weak<SharedControlBlock>>,
     ranks: Vec<Weak<SharedControlBlock>>,
-    duration: Duration,
-    /// The delay of the first renewal after an expiry, in which a fenced node learns of its fence.
-    renewal_delay: Duration,
-    active_at: Option<Instant>,
-    renewable_at: Option<Instant>,
-    is_withheld: AtomicBool,
 }
 
-pub(crate) fn create_lease(
-    failure_timeout: Duration,
-    renewal_delay: Duration,
-) -> (LeaseRegistry, LeaseRenewer) {
+pub(crate) fn create_lease() -> (LeaseRegistry, LeaseRenewer) {
     let node_lease = Arc::<Lease>::default();
-    let (sender, receiver) = unbounded_channel();
-    let renewer = LeaseRenewer {
-        node_lease: node_lease.clone(),
-        new_ranks: receiver,
-        ranks: Vec::new(),
-        // The leader counts the timeout from the node's last report, which can be a quarter of it old.
-        duration: failure_timeout - failure_timeout / 4,
-        renewal_delay,
-        active_at: None,
-        renewable_at: None,
-        is_withheld: AtomicBool::new(false),
-    };
+    let (sender, new_ranks) = unbounded_channel();
+    let renewer = LeaseRenewer { node_lease: node_lease.clone(), new_ranks, ranks: Vec::new() };
     (LeaseRegistry { node_lease, new_ranks: sender }, renewer)
 }
 
@@ -67,6 +48,11 @@ impl LeaseRegistry {
         control
     }
 
+    /// Returns whether the ranks may be waiting for a renewal, so that no timeout applies to them.
+    pub fn has_expired(&self) -> bool {
+        self.node_lease.has_expired(Lease::read_clock)
+    }
+
     /// Answers each process that is about to change a file, once the lease is valid, with the current
     /// time and the deadline. The children of a rank have no control block.
     pub fn serve_processes(&self, listener: UnixListener) -> impl Future<Output = ()> + use<> {
@@ -77,7 +63,7 @@ impl LeaseRegistry {
                     sleep(POLL_INTERVAL).await;
                     continue;
                 };
-                while lease.has_expired(Lease::read_clock()) {
+                while lease.has_expired(Lease::read_clock) {
                     sleep(POLL_INTERVAL).await;
                 }
                 let now = Lease::read_clock();
@@ -92,25 +78,8 @@ impl LeaseRegistry {
 }
 
 impl LeaseRenewer {
-    /// Ends the leases and their renewals, or resumes the renewals.
-    pub fn withhold_leases(&self, is_withheld: bool) {
-        self.is_withheld.store(is_withheld, Relaxed);
-        if is_withheld && self.active_at.is_some() {
-            self.node_lease.renew_for(Duration::ZERO);
-            let ranks = self.ranks.iter().flat_map(Weak::upgrade);
-            ranks.for_each(|control| control.lease.copy_deadline(&self.node_lease));
-        }
-    }
-
-    pub fn renew_leases(&mut self, now: Instant) {
-        if self.active_at.replace(now).is_some_and(|active_at| now - active_at >= self.duration)
-            || self.is_withheld.load(Relaxed)
-        {
-            self.renewable_at = Some(now + self.renewal_delay);
-        }
-        if self.renewable_at.is_none_or(|renewable_at| now >= renewable_at) {
-            self.node_lease.renew_for(self.duration);
-        }
+    pub fn renew_leases(&mut self, deadline: Instant) {
+        self.node_lease.renew_until(deadline);
         self.ranks.extend(std::iter::from_fn(|| self.new_ranks.try_recv().ok()));
         self.ranks.retain(|control| {
             control
@@ -125,33 +94,35 @@ impl LeaseRenewer {
 mod tests {
     use super::*;
 
+    const HOUR: Duration = Duration::from_secs(3600);
+
     #[test]
-    fn lease_is_renewed_only_after_the_delay_that_follows_an_expiry() {
-        const HOUR: Duration = Duration::from_secs(3600);
-        let (registry, mut renewer) = create_lease(4 * HOUR, HOUR);
+    fn ranks_have_the_deadline_of_the_last_renewal() {
+        let (registry, mut renewer) = create_lease();
         let add_rank = || registry.add_rank(SharedControlBlock::create().unwrap().0);
         assert!(
-            !add_rank().lease.has_expired(Lease::read_clock()),
+            !add_rank().lease.has_expired(Lease::read_clock),
             "`respare verify` grants no lease"
         );
-        let start = Instant::now();
-        renewer.renew_leases(start);
+        renewer.renew_leases(Instant::now());
         assert!(renewer.ranks.is_empty());
 
-        renewer.node_lease.renew_for(Duration::ZERO);
         let control = add_rank();
-        assert!(control.lease.has_expired(Lease::read_clock()));
-        renewer.renew_leases(start + 3 * HOUR);
-        assert!(control.lease.has_expired(Lease::read_clock()));
-        renewer.renew_leases(start + 4 * HOUR);
-        assert!(!control.lease.has_expired(Lease::read_clock()));
+        assert!(control.lease.has_expired(Lease::read_clock));
+        renewer.renew_leases(Instant::now() + HOUR);
+        assert!(!control.lease.has_expired(Lease::read_clock));
+        assert!(control.lease.has_expired(|| Lease::read_clock() + HOUR));
+        renewer.renew_leases(Instant::now());
+        assert!(control.lease.has_expired(Lease::read_clock));
+    }
 
-        renewer.withhold_leases(true);
-        assert!(control.lease.has_expired(Lease::read_clock()));
-        renewer.renew_leases(start + 6 * HOUR);
-        assert!(control.lease.has_expired(Lease::read_clock()));
-        renewer.withhold_leases(false);
-        renewer.renew_leases(start + 7 * HOUR);
-        assert!(!control.lease.has_expired(Lease::read_clock()));
+    #[test]
+    fn backward_step_of_the_clock_ends_the_lease_until_the_next_renewal() {
+        let lease = Lease::default();
+        lease.renew_until(Instant::now() + HOUR);
+        assert!(lease.has_expired(|| Lease::read_clock() - HOUR));
+        assert!(lease.has_expired(Lease::read_clock));
+        lease.renew_until(Instant::now() + HOUR);
+        assert!(!lease.has_expired(Lease::read_clock));
     }
 }

@@ -64,6 +64,8 @@ pub(crate) static UNPROTECTED_DIRECTORIES: Variable = Variable::new();
 /// A file in the staging directory that is empty until the job has staged a path outside the launch
 /// directory and the output directory.
 pub(crate) static OUTSIDE_FLAG_PATH: Variable = Variable::new();
+/// Present if changes of files need a lease. The address of its service is the agent's with this suffix.
+pub(crate) static LEASE_SUFFIX: Variable = Variable::new();
 /// The value of `REPLACED_CODE_VARIABLE` in `protocol.rs`.
 pub(crate) static REPLACED_CODE: Variable = Variable::new();
 /// The file in which `respare verify` collects the paths of writes.
@@ -141,6 +143,7 @@ fn read_environment() -> Option<()> {
     UNPROTECTED_DIRECTORIES.set_text(read_variable(b"RESPARE_UNPROTECTED_DIRECTORIES="));
     TEMPORARY_DIRECTORY.set_text(read_variable(b"RESPARE_TEMPORARY_DIRECTORY="));
     OUTSIDE_FLAG_PATH.set_text(read_variable(b"RESPARE_STAGED_OUTSIDE_FLAG="));
+    LEASE_SUFFIX.set_text(read_variable(b"RESPARE_LEASE_SUFFIX="));
     REPLACED_CODE.set_text(read_variable(b"RESPARE_REPLACED_CODE="));
     if !REPLACED_CODE.get_text().is_empty() {
         read_variable(b"LD_AUDIT=");

@@ -1,84 +1,122 @@
 //! Delays changes of files while the agent's lease has expired, since a successor of this rank may then
 //! use the same unprotected directory. The supervisor's `lease.rs` answers the requests.
 
-use core::ffi::c_int;
+use core::ffi::{c_int, c_void};
+use core::ptr;
+use core::sync::atomic::AtomicU64;
 use core::sync::atomic::Ordering::SeqCst;
-use core::sync::atomic::{AtomicU8, AtomicU64};
 
 use respare_interpose::{Errno, PathBuffer, SavedErrno};
 
+use crate::Result;
 use crate::agent::create_address;
 use crate::call_state::ActiveCall;
-use crate::environment::has_agent;
-use crate::kernel::{self, OwnedDescriptor, repeat_interrupted};
+use crate::environment::{LEASE_SUFFIX, has_agent};
+use crate::kernel::{self, OwnedDescriptor, check_result, repeat_interrupted};
 use crate::locations::is_unprotected;
 
-const SOCKET_SUFFIX: &[u8] = b"-lease";
+const RETRY_INTERVAL: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 10_000_000 };
+const CHILD_STACK_BYTES: usize = 64 << 10;
 
 /// The lease is valid between these times. A restored process can find an earlier clock.
 static GRANTED_AT: AtomicU64 = AtomicU64::new(0);
 static DEADLINE: AtomicU64 = AtomicU64::new(0);
 
-#[repr(u8)]
-enum Service {
-    Unknown,
-    /// The agents of a job without unprotected directories do not listen.
-    Absent,
-    Present,
-}
-
-static SERVICE: AtomicU8 = AtomicU8::new(Service::Unknown as u8);
-
-fn is_service(expected: Service) -> bool {
-    SERVICE.load(SeqCst) == expected as u8
-}
-
-/// Connects to the agent, and with `waits` blocks until that has a valid lease.
-#[inline(never)]
-fn request_lease(waits: bool) -> Option<()> {
-    let (address, length) = has_agent().then(|| create_address(SOCKET_SUFFIX))??;
-    let _errno = SavedErrno::save();
-    let _call = ActiveCall::begin();
+/// Blocks until the agent has a valid lease, and stores that.
+fn request_lease() -> Result<()> {
+    let (address, length) =
+        create_address(LEASE_SUFFIX.get_bytes()).ok_or(Errno(libc::ECONNREFUSED))?;
     // SAFETY: the call takes no pointer.
     let socket = unsafe {
         call_unstaged!(libc::SYS_socket, libc::AF_UNIX, libc::SOCK_STREAM | libc::SOCK_CLOEXEC)
     };
-    let _connection = OwnedDescriptor::from_result(socket).ok()?;
+    let _connection = OwnedDescriptor::from_result(socket)?;
     // SAFETY: `address` has `length` bytes.
-    let result = repeat_interrupted(|| unsafe {
+    repeat_interrupted(|| unsafe {
         call_unstaged!(libc::SYS_connect, socket, &raw const address, length)
-    });
-    let service = match result {
-        Ok(_) => Service::Present,
-        Err(Errno(libc::ECONNREFUSED)) => Service::Absent,
-        Err(_) => Service::Unknown,
-    };
-    let _ = SERVICE.compare_exchange(Service::Unknown as u8, service as u8, SeqCst, SeqCst);
-    if result.is_err() || !waits {
-        return None;
-    }
+    })?;
     let mut times = [0_u64; 2];
     let size = size_of_val(&times);
     // SAFETY: `times` has `size` bytes.
     let read = || unsafe { call_unstaged!(libc::SYS_read, socket, times.as_mut_ptr(), size) };
-    (repeat_interrupted(read) == Ok(size as _)).then(|| {
-        GRANTED_AT.store(times[0], SeqCst);
-        DEADLINE.store(times[1], SeqCst);
-    })
+    if repeat_interrupted(read)? != size as _ {
+        return Err(Errno(libc::ECONNRESET));
+    }
+    GRANTED_AT.store(times[0], SeqCst);
+    DEADLINE.store(times[1], SeqCst);
+    Ok(())
+}
+
+/// For a process without a free descriptor. The child shares its memory, and has a copy of its
+/// descriptors, of which it can close one. It has no exit signal, so the program's `wait` ignores it.
+fn request_lease_in_child() -> Result<()> {
+    extern "C" fn run_child(result: *mut c_void) -> c_int {
+        // SAFETY: the descriptor is a copy, and the parent is suspended while `result` changes.
+        unsafe {
+            call_unstaged!(libc::SYS_close, 0);
+            *result.cast() = request_lease();
+        }
+        0
+    }
+    let mut result: Result<()> = Err(Errno(libc::EINTR));
+    let (all_signals, mut mask) = (u64::MAX, 0_u64);
+    let set_mask = |new: *const u64, old: *mut u64| {
+        // SAFETY: each pointer is null, or that of a mask of 8 bytes.
+        unsafe { call_unstaged!(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, new, old, 8) }
+    };
+    // SAFETY: the stack is mapped until the child has exited, and no handler of the program runs on it.
+    unsafe {
+        let (protection, flags) =
+            (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+        let stack = call_unstaged!(libc::SYS_mmap, 0, CHILD_STACK_BYTES, protection, flags, -1);
+        let stack_end =
+            ptr::without_provenance_mut(check_result(stack)? as usize + CHILD_STACK_BYTES);
+        set_mask(&all_signals, &mut mask);
+        let flags = libc::CLONE_VM | libc::CLONE_VFORK;
+        let pid = libc::clone(run_child, stack_end, flags, (&raw mut result).cast());
+        if pid > 0 {
+            call_unstaged!(libc::SYS_wait4, pid, 0, libc::__WCLONE);
+        }
+        set_mask(&mask, ptr::null_mut());
+        call_unstaged!(libc::SYS_munmap, stack, CHILD_STACK_BYTES);
+    }
+    result
+}
+
+#[inline(never)]
+fn renew_lease() {
+    let _errno = SavedErrno::save();
+    // A restore changes the agent's address.
+    let _call = ActiveCall::begin();
+    let result = match request_lease() {
+        Err(Errno(libc::EMFILE)) => request_lease_in_child(),
+        result => result,
+    };
+    // SAFETY: the kernel only reads the interval.
+    unsafe {
+        match result {
+            Ok(()) => 0,
+            // The agent has exited without ending this process, which can never get a lease again.
+            Err(Errno(libc::ECONNREFUSED)) => {
+                call_unstaged!(libc::SYS_kill, call_unstaged!(libc::SYS_getpid), libc::SIGKILL)
+            }
+            Err(_) => call_unstaged!(libc::SYS_nanosleep, ptr::from_ref(&RETRY_INTERVAL)),
+        }
+    };
 }
 
 fn needs_renewal() -> bool {
-    if is_service(Service::Unknown) {
-        request_lease(false);
-    }
-    is_service(Service::Present)
+    has_agent()
+        && LEASE_SUFFIX.find_text().is_some()
         && !(GRANTED_AT.load(SeqCst)..DEADLINE.load(SeqCst))
             .contains(&kernel::read_host_clock(libc::CLOCK_REALTIME_COARSE).unwrap_or(0))
 }
 
 /// Call it just before a change of a file.
 pub(crate) fn wait_for_lease() {
-    while needs_renewal() && request_lease(true).is_some() {}
+    while needs_renewal() {
+        renew_lease();
+    }
 }
 
 #[inline(never)]

@@ -37,7 +37,7 @@ fn read_host_clock() -> Duration {
 
 #[inline]
 pub(crate) fn wait_for_lease() {
-    while get_control_block().lease.has_expired(read_host_clock()) {
+    while get_control_block().lease.has_expired(read_host_clock) {
         let interval = Lease::POLL_INTERVAL;
         // SAFETY: the kernel only reads `interval`.
         unsafe { invoke(libc::SYS_nanosleep, [&raw const interval as usize, 0]) };

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use respare_types::{Incarnation, Peer};
 
+use super::lease::LeaseGrantor;
 use super::relay::{RecentRelays, forward_relay};
 use super::replica::Replica;
 use super::{Action, Context, PeriodicTimer};
@@ -14,6 +16,7 @@ use crate::{Entry, JobState};
 
 pub(super) struct Leadership {
     pub coordinator: Coordinator,
+    pub leases: LeaseGrantor,
     /// The members and the outgoing voters as of the last broadcast.
     recipients: BTreeMap<Incarnation, Peer>,
     broadcast_index: u64,
@@ -24,9 +27,10 @@ pub(super) struct Leadership {
 }
 
 impl Leadership {
-    pub fn new(term: u64, state: &JobState) -> Self {
+    pub fn new(term: u64, state: &JobState, real_now: Duration) -> Self {
         Self {
             coordinator: Coordinator::new(term),
+            leases: LeaseGrantor::new(state, real_now),
             recipients: get_member_peers(state),
             broadcast_index: state.index,
             broadcast_queries: None,
@@ -75,6 +79,11 @@ impl Leadership {
             (update.state, update.first_index) = (None, applied_index + 1);
             update.entries.clear();
         }
+        update.lease = self.leases.grant_lease(
+            &replica.state.config,
+            peer.incarnation,
+            context.clock.real_now,
+        );
         context.send_to_member(replica.state.job, peer, MemberMessage::Update(update));
     }
 

@@ -2,6 +2,7 @@
 
 mod discovery;
 mod leadership;
+mod lease;
 mod links;
 mod membership;
 mod participant;
@@ -26,6 +27,7 @@ use respare_types::{Epoch, Incarnation, JobId, LaunchId, Peer};
 use crate::message::{Announcement, MemberMessage, Message, Speed};
 use crate::{JobState, NodeConfig, SeedSet};
 use discovery::Discovery;
+pub use lease::Lease;
 use membership::Membership;
 
 /// Something that happened to the node. `S` is a shared handle to a shard.
@@ -322,6 +324,13 @@ impl<S: Clone> Node<S> {
     pub fn is_cut_off(&self) -> bool {
         let Context { config, clock, .. } = &self.context;
         self.get_membership().is_some_and(|member| member.is_cut_off(config.peer, clock.now))
+    }
+
+    /// Returns the lease of this node's ranks.
+    pub fn get_lease(&self) -> Lease {
+        let own = self.context.get_incarnation();
+        let member = self.get_membership().filter(|it| it.get_state().members.contains_key(&own));
+        member.map(|member| member.lease).unwrap_or_default()
     }
 
     /// On the leader, returns what the current start or recovery waits for. It reads all reports.

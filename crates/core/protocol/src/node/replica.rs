@@ -88,6 +88,7 @@ impl Replica {
             first_index: self.state.index + 1 - entries.len() as u64,
             entries,
             queries,
+            lease: Default::default(),
         }
     }
 }

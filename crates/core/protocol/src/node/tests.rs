@@ -163,7 +163,9 @@ fn a_seed_that_has_heard_of_a_started_job_bootstraps_no_second_one() {
 #[test]
 fn a_spare_that_joins_as_the_leader_dies_leaves_its_own_group() {
     let (state, entries, queries) = (None, Vec::new(), Queries::default());
-    let update = MemberMessage::Update(Update { term: 2, state, first_index: 9, entries, queries });
+    let lease = Lease::default();
+    let update =
+        MemberMessage::Update(Update { term: 2, state, first_index: 9, entries, queries, lease });
     let message = Message::Member { job: JobId(101), message: update };
     let actions = deliver_message(&mut create_leader(1, Phase::Forming), 9, message);
     assert_eq!(find_termination(actions), Some(Termination::Dissolved(None)));

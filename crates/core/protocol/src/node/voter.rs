@@ -91,12 +91,14 @@ impl Voter {
         context: &Context<S>,
         sender: Incarnation,
         received: ReceivedReport,
+        sent_at: Duration,
         hears_leader: bool,
     ) {
-        let Some(Leadership { coordinator, .. }) = &mut self.leadership else { return };
+        let Some(Leadership { coordinator, leases, .. }) = &mut self.leadership else { return };
         // A node that can send but not receive is as good as silent.
         if hears_leader {
             coordinator.detector.record_heard(&context.config.job, sender, context.clock.now);
+            leases.record_report(sender, sent_at, context.clock.real_now);
         }
         if coordinator.record_report(sender, received, context.clock.real_now) {
             self.record_news();
@@ -132,7 +134,7 @@ impl Voter {
         previous_leader: Option<(Incarnation, Duration)>,
     ) -> bool {
         self.advance_election(context, &replica.state, prober);
-        let output = self.consensus.take_output();
+        let output = self.consensus.take_output(context.clock.real_now);
         for (index, entry) in output.entries {
             replica.apply_entry(index, Arc::new(entry));
             self.request_decision();
@@ -142,7 +144,7 @@ impl Voter {
         self.leadership.take_if(|leadership| Some(leadership.coordinator.term) != term);
         let was_elected = term.is_some() && self.leadership.is_none();
         if let Some(term) = term.filter(|_| was_elected) {
-            let mut leadership = Leadership::new(term, &replica.state);
+            let mut leadership = Leadership::new(term, &replica.state, context.clock.real_now);
             if let Some(previous_leader) = previous_leader {
                 leadership.coordinator.detector.record_election(
                     &replica.state,
@@ -151,6 +153,11 @@ impl Voter {
                 );
             }
             (self.leadership, self.proposed_at) = (Some(leadership), context.clock.real_now);
+        }
+        if let Some(leadership) = &mut self.leadership
+            && self.consensus.get_applied_index() == replica.state.index
+        {
+            leadership.leases.update_holders(&replica.state, self.consensus.get_confirmed_time());
         }
         // The events of a switch belong in the log of the launch that has the job.
         if self.leadership.is_some() && !is_outgoing(context, &replica.state) {

@@ -3,6 +3,7 @@
 
 mod launches;
 mod lead;
+mod leases;
 mod log;
 mod neighbors;
 mod outages;
@@ -43,6 +44,7 @@ pub struct Checker<'a> {
     /// How many more healthy workers the job may replace to find the cause of errors.
     pub trial_fence_count: u32,
     tolerance: Tolerance,
+    lease_holders: leases::LeaseHolders,
     /// The newest state that any node has applied.
     committed: Option<JobState>,
     /// The index of the state that each host had at its last check.
@@ -95,6 +97,7 @@ impl<'a> Checker<'a> {
             reset_count: 0,
             trial_fence_count: 0,
             tolerance: Tolerance::default(),
+            lease_holders: Default::default(),
             committed: None,
             applied_indexes: vec![0; scenario.host_count],
             applied_epochs: BTreeMap::new(),
@@ -185,6 +188,7 @@ impl<'a> Checker<'a> {
         }
         let agent = hosts[host].agent.as_ref().expect("the host runs an agent");
         let Some(state) = agent.node.get_state() else { return };
+        self.check_lease(&hosts[host], host, context.now);
         let has_changed =
             std::mem::replace(&mut self.applied_indexes[host], state.index) != state.index;
         let (epoch, generation) = (state.get_saved_epoch(), state.generation);

@@ -32,7 +32,7 @@ pub struct Host {
     pub load: Load,
     /// The job that owns this host's output directory. Host 0 has the shared directory.
     directory_owner: Option<JobId>,
-    clock_rate: f64,
+    pub clock_rate: f64,
 }
 
 pub struct Agent {

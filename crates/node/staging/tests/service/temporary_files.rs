@@ -2,7 +2,7 @@
 
 use std::io::Read;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use respare_rank_ipc::Lease;
 
@@ -13,7 +13,7 @@ use crate::overlay::{check_refusal, run_natively};
 fn removal_waits_while_the_lease_has_expired() {
     let (mut node, file) = (Node::start(), tempfile::NamedTempFile::new().unwrap());
     let lease = Arc::<Lease>::default();
-    lease.renew_for(Duration::ZERO);
+    lease.renew_until(Instant::now());
     node.service.set_lease(lease.clone());
     let script = format!(
         "rm {0} & for index in $(seq 20); do cat input; done; test -e {0}; echo $? >&2; wait",
@@ -22,7 +22,7 @@ fn removal_waits_while_the_lease_has_expired() {
     let (mut rank, mut status) = (node.launch_rank(0, true, &script), [0]);
     rank.stderr.as_mut().unwrap().read_exact(&mut status).unwrap();
     assert_eq!(&status, b"0");
-    lease.renew_for(Duration::MAX);
+    lease.renew_until(Instant::now() + Duration::from_secs(3600));
     assert!(rank.wait().unwrap().success());
     assert!(!file.path().exists());
 }

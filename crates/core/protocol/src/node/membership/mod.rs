@@ -17,7 +17,7 @@ use super::recovered_faults::RecoveryTracker;
 use super::replica::Replica;
 use super::services::Services;
 use super::voter::Voter;
-use super::{Action, Context, Input, PeriodicTimer, Request, Termination};
+use super::{Action, Context, Input, Lease, PeriodicTimer, Request, Termination};
 use crate::JobState;
 use crate::consensus::Consensus;
 use crate::coordinator::{Coordinator, ReceivedReport};
@@ -31,6 +31,7 @@ pub(super) struct Membership<S> {
     prober: Prober,
     leader: Option<Leader>,
     leader_heard_at: Duration,
+    pub(super) lease: Lease,
     /// When a member last answered with a newer state than this node's.
     outdated_at: Option<Duration>,
     pub(super) participant: Participant<S>,
@@ -60,6 +61,7 @@ impl<S: Clone> Membership<S> {
             replica: Replica::new(state, own),
             leader,
             leader_heard_at: context.clock.now,
+            lease: Lease::default(),
             outdated_at: None,
             participant: Participant::default(),
             links: LinkMonitor::default(),
@@ -250,6 +252,7 @@ impl<S: Clone> Membership<S> {
             }
             MemberMessage::Report {
                 sequence,
+                sent_at,
                 applied_index,
                 is_heartbeat,
                 hears_leader,
@@ -262,7 +265,13 @@ impl<S: Clone> Membership<S> {
                         voter.quorum_contact.reported_at.insert(sender.incarnation, now);
                     }
                     let received = ReceivedReport { sequence, applied_index, report: *report };
-                    voter.record_report(context, sender.incarnation, received, hears_leader);
+                    voter.record_report(
+                        context,
+                        sender.incarnation,
+                        received,
+                        sent_at,
+                        hears_leader,
+                    );
                     if let Some(leadership) = voter.leadership.as_ref().filter(|_| is_heartbeat) {
                         leadership.send_update(context, &self.replica, sender, applied_index);
                     }
@@ -325,6 +334,7 @@ impl<S: Clone> Membership<S> {
     fn handle_update(&mut self, sender: Peer, update: Update, now: Duration) {
         let leader = Leader { term: update.term, peer: sender };
         self.follow_leader(leader);
+        self.lease.extend_with(update.lease);
         update.state.into_iter().for_each(|state| self.replica.install_state(state));
         if self.leader == Some(leader) {
             (self.leader_heard_at, self.queries) = (now, update.queries);
@@ -388,7 +398,10 @@ impl<S: Clone> Membership<S> {
             self.leader.map(|leader| (leader.peer.incarnation, self.leader_heard_at));
         let was_elected =
             voter.advance_raft(context, &mut self.replica, &self.prober, previous_leader);
-        let Some(Leadership { coordinator, .. }) = &voter.leadership else { return };
+        let Some(Leadership { coordinator, leases, .. }) = &mut voter.leadership else { return };
+        let (own, real_now) = (context.get_incarnation(), context.clock.real_now);
+        leases.record_report(own, real_now, real_now);
+        self.lease.extend_with(leases.grant_lease(&self.replica.state.config, own, real_now));
         self.leader = Some(Leader { term: coordinator.term, peer: context.config.peer });
         (self.leader_heard_at, self.queries) = (context.clock.now, coordinator.queries);
         if let Some(member) =

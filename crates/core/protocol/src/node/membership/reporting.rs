@@ -95,11 +95,13 @@ impl<S: Clone> Membership<S> {
         self.report_sequence += 1;
         self.sent_report = (state.index, report.clone());
         let (sequence, applied_index) = (self.report_sequence, state.index);
+        let sent_at = context.clock.real_now;
         if leader.peer != context.config.peer {
             let hears_leader = now - self.leader_heard_at < state.config.failure_timeout;
             let report = Box::new(report);
             let message = MemberMessage::Report {
                 sequence,
+                sent_at,
                 applied_index,
                 is_heartbeat,
                 hears_leader,
@@ -111,6 +113,7 @@ impl<S: Clone> Membership<S> {
                 context,
                 leader.peer.incarnation,
                 ReceivedReport { sequence, applied_index, report },
+                sent_at,
                 true,
             );
         }
