@@ -20,9 +20,13 @@ Frequency on 4d09dfa5: 2 of 2; control 0 of 1.
 
 ## Fix
 
-Open. The finder proposes: Store the time of the grant too, as the preloaded library does, and treat an earlier clock as
-an expiry.
+`Lease` also has the time of its grant. A reader whose clock is earlier ends the lease, so that it does not become valid again
+when the clock reaches that time. See [rank-lease.md](rank-lease.md#acknowledged-leases).
+
+## Cost
+
+One more load in each send and collective; not measured.
 
 ## Test
 
-Case `backward-clock-step-extends-rank-lease`, which is expected to fail.
+Case `backward-clock-step-extends-rank-lease`. The unit test `backward_step_of_the_clock_ends_the_lease_until_the_next_renewal`.

@@ -20,8 +20,15 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Once the service has been present, a failed request must wait or end the process.
+`wait_for_lease` repeats a failed request, and a refused connection ends the process with SIGKILL, as its agent would have. A
+process learns from `RESPARE_LEASE_SUFFIX` that it needs a lease. Before, it took a refusal of its first connection for a job
+without the service, so every new program of the orphan wrote freely. See [rank-lease.md](rank-lease.md#acknowledged-leases).
+
+## Cost
+
+Every worker listens on one more socket, because a restored rank can come from an agent with other unprotected directories. Every
+process saves one connection attempt.
 
 ## Test
 
-Case `child-of-killed-agent-writes-without-lease`, which is expected to fail.
+Case `child-of-killed-agent-writes-without-lease`.

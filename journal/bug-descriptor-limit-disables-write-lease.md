@@ -20,10 +20,14 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Repeat a failed request, or read the deadline from shared memory.
-child-of-killed-agent-writes-without-lease has the same exit from that loop.
+A failed request is repeated. After `EMFILE`, a child that shares the memory and has a copy of the descriptors makes it, since a
+mere repetition would block the rank for ever beside a healthy agent. See [rank-lease.md](rank-lease.md#acknowledged-leases).
+
+## Cost
+
+While a process has no free descriptor and changes unprotected files, it starts one child per 100 ms; not measured.
 
 ## Test
 
-Case `descriptor-limit-disables-write-lease`, which is expected to fail. Its loop has no MPI call: with a collective in each step, the
-rank waited there, and the bug did not show.
+Case `descriptor-limit-disables-write-lease`. Its loop has no MPI call: with a collective in each step, the rank waited there, and
+the bug did not show.

@@ -21,9 +21,14 @@ sets `leader_heard_at` for them. So its lease ends a second after its fence (inf
 
 ## Fix
 
-Open. The finder proposes: Count the lease from the sending time of the last report that the leader has acknowledged,
-not from the arrival of any update.
+The lease counts from the sending of the last report that the leader has received and answered. An update to a silent node repeats
+the old deadline. See [rank-lease.md](rank-lease.md#acknowledged-leases).
+
+## Cost
+
+Ranks wait after 0.55 to 0.9 failure timeouts without a leader, instead of one (counted).
 
 ## Test
 
-Case `one-way-partition-extends-lease`, which is expected to fail.
+Case `one-way-partition-extends-lease`. The simulator checks that two incarnations of a worker never hold exclusive leases at
+once.

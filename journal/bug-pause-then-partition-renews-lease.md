@@ -20,9 +20,14 @@ the pause, so `is_cut_off` stays false for the rest of a failure timeout.
 
 ## Fix
 
-Open. The finder proposes: After an expiry, renew only once a leader has answered a report that was sent after the
-pause.
+Only a leader's answer to a report extends the lease, and its deadline is on the clock that includes pauses. See
+[rank-lease.md](rank-lease.md#acknowledged-leases).
+
+## Cost
+
+After a pause, the ranks wait for one report and its answer (counted).
 
 ## Test
 
-Case `pause-then-partition-renews-lease`, which is expected to fail.
+Case `pause-then-partition-renews-lease`. The simulator checks that two incarnations of a worker never hold exclusive leases at
+once.

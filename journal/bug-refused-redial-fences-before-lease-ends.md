@@ -21,9 +21,15 @@ agent renews its ranks' lease until it has heard no leader for the failure timeo
 
 ## Fix
 
-Open. The finder proposes: In a job with unprotected directories, let the successor's ranks resume only after the old
-lease has ended, or confirm the exit through the job's lock file.
+The leader knows when it has last extended the lease of a fenced node. In a job with unprotected directories, a new worker's lease
+begins only once that has ended. The fence and the rebuild do not wait. See [rank-lease.md](rank-lease.md#acknowledged-leases).
+
+## Cost
+
+Such a job resumes up to 1.4 failure timeouts after the old node's last report, also after a kill, a drain or a take-over, or that
+long after the election of a new leader (counted).
 
 ## Test
 
-Case `refused-redial-fences-before-lease-ends`, which is expected to fail.
+Case `refused-redial-fences-before-lease-ends`. The simulator checks that two incarnations of a worker never hold exclusive leases
+at once. `planted_bugs` removes the wait.

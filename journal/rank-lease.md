@@ -11,8 +11,8 @@ successors in the node-faults campaign, and 109 to 122 in the case `rank-of-paus
 | That process asks the other nodes whether it is fenced | Not built. It races with the successor, and fails in a partition. |
 | **A deadline in the control block, checked in each send, collective and checkpoint call** | Chosen. Such a call may take any time, so a false expiry costs only the wait. |
 
-The agent's control thread renews the lease at every poll, for three quarters of the failure timeout, since the leader counts from a
-report that can be one quarter old. After an expiry it waits one tick of the supervisor, so that a fenced node can learn of its fence first.
+At first the agent's control thread renewed the lease at every poll, for three quarters of the failure timeout, unless it had heard no leader for a
+whole one. [Acknowledged leases](#acknowledged-leases) have replaced that.
 
 ## Wrong guesses
 - The first version read `CLOCK_MONOTONIC_COARSE` through rustix. The image runtime builds rustix on libc and replaces libc's clocks, so a restored
@@ -50,6 +50,29 @@ are still in the cut are continued, and none is released from it. Test: `ranks_t
 | A request to the output service | Its one thread can block on the shared file system. |
 | **A request to the supervisor, valid for 100 ms** | Chosen. Only a job with unprotected directories listens. |
 
+## Acknowledged leases
+Six bugs had one of two causes: the agent extended the lease on its own view, or a failed check counted as a valid lease. The invariant is that an old
+rank's lease ends before its successor's first unstaged write. T is the failure timeout.
+
+- Each report carries its sending time. An update grants 0.9 T from that of the last report that has ended the node's silence, so a fence for silence follows the expiry.
+- A leader that is cut off together with a worker must not extend its lease. Each Raft heartbeat carries its sending time in the context that a follower
+  echoes, which tells the leader up to when no successor existed. It subtracts the time since then from each grant. So a new leader knows that all
+  earlier leases end 0.9 T after its election.
+- A fence for a refusal, a link or a drain can precede the expiry, and so can a new leader's fence of its predecessor. The leader marks a worker's lease as exclusive
+  1.125 T after its last grant to any fenced node, which allows for clock rates that differ by 20%. Jobs with unprotected directories wait for that mark.
+- No timeout of the supervisor advances while the lease has expired.
+
+| Option | Verdict |
+|---|---|
+| Echo the report's sequence number | The node would need a table of sending times. |
+| Log the remaining time in the fence's entry | The leader grants further leases between the proposal and the commit. |
+| Raft's `read_index` for the leader's quorum | It needs a further round of heartbeats per grant. |
+| Let every job wait for the exclusive lease | It would add T to each recovery after a kill, although staging rejects the old rank's output. |
+
+The simulator requires that two incarnations of a worker never hold exclusive leases at once, under all its faults and clock rates. Its clocks do not step.
+`planted_bugs` shows that it needs the wait, the time of the election and the leader's quorum.
+
 ## Limits
-A rank runs until its next such call. An agent that returns from a pause into a partition renews the lease until it notices that it is cut off.
-A backward step of the clock during a pause extends the lease.
+A rank runs until its next such call, and a call that has passed its check completes. In a job without unprotected directories, a live node that is fenced for
+another reason than silence can use a shared temporary directory until it learns of its fence, or for 0.9 T.
+While an agent is stopped, a backward step of the clock by less than the time since the last renewal extends the lease by that step.
