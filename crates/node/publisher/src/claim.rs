@@ -360,7 +360,7 @@ pub fn save_unpublished_log(directory: &OutputDirectory, name: &str, bytes: &[u8
     let write_log = |parent: &Path| {
         nfs::refresh_entry(&directory.staging)?;
         create_log_directory(parent)?;
-        fs::write(parent.join(name), bytes)
+        nfs::write_file(parent.join(name), bytes)
     };
     let staged = directory.get_staged_logs_path();
     let is_staged =

@@ -199,11 +199,27 @@ pub fn flush_writes(file: &File) -> io::Result<()> {
     if is_used() {
         return file.sync_data().and_then(|()| drop_cached_data(file));
     }
-    // SAFETY: nothing else owns the duplicate.
-    match unsafe { libc::close(file.try_clone()?.into_raw_fd()) } {
+    close_file(file.try_clone()?)
+}
+
+/// Unlike a drop, it returns the error of an earlier write that the file system reports only now.
+pub fn close_file(file: File) -> io::Result<()> {
+    // SAFETY: nothing else owns the descriptor.
+    match unsafe { libc::close(file.into_raw_fd()) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }
+}
+
+/// Writes `bytes` to `file`, and calls [`close_file`].
+pub fn write_and_close(mut file: File, bytes: impl AsRef<[u8]>) -> io::Result<()> {
+    io::Write::write_all(&mut file, bytes.as_ref())?;
+    close_file(file)
+}
+
+/// Like `fs::write`, which ignores the errors of [`close_file`].
+pub fn write_file(path: impl AsRef<Path>, bytes: impl AsRef<[u8]>) -> io::Result<()> {
+    write_and_close(File::create(path)?, bytes)
 }
 
 fn fetch_attributes(path: &Path, flags: AtFlags) -> io::Result<Option<Statx>> {

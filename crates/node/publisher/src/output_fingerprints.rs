@@ -26,6 +26,7 @@ use crate::directory::{
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::hidden_inputs::{get_change_time, get_modification_time};
 use crate::name::OutputName;
+use crate::nfs;
 use crate::order::FileTime;
 use crate::record::{BLOCK_BYTES, Change, ChangeKind, encode};
 use crate::revision::Revision;
@@ -100,7 +101,7 @@ impl OutputDirectory {
         );
         let path = self.staging.join(EPOCHS_DIRECTORY).join(epoch.to_string());
         self.create_staging_parents(&path)?;
-        fs::write(&path, encode(&fingerprints)).context("write", &path)
+        nfs::write_file(&path, encode(&fingerprints)).context("write", &path)
     }
 
     /// Stores the last fingerprints of the ended job, whose staging directory is `retired`.
@@ -127,7 +128,7 @@ impl OutputDirectory {
             }
         }
         let temporary = retired.join(generate_unique_name("outputs"));
-        fs::write(&temporary, encode(&fingerprints)).context("write", &temporary)?;
+        nfs::write_file(&temporary, encode(&fingerprints)).context("write", &temporary)?;
         rename_path(&temporary, &self.get_fingerprints_path(self.job_id))
     }
 

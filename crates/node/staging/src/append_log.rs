@@ -26,6 +26,7 @@ use std::path::{Path, PathBuf};
 use bytemuck::{Pod, Zeroable};
 use respare_output_client::protocol::PathCall;
 use respare_publisher::error::IoTolerance;
+use respare_publisher::nfs;
 use respare_types::Epoch;
 
 const MAGIC: u64 = u64::from_ne_bytes(*b"appends\n");
@@ -174,7 +175,10 @@ impl AppendLogs {
             };
             fs::remove_file(&link).tolerate(ErrorKind::NotFound)?;
             symlink(&log_path, link)?;
-            file.write_all(bytemuck::cast_slice(&[MAGIC, start.file_length]))?;
+            nfs::write_and_close(
+                file.try_clone()?,
+                bytemuck::cast_slice(&[MAGIC, start.file_length]),
+            )?;
             let log = CurrentLog { path: log_path.clone(), earlier };
             self.logs.insert(path.into(), log);
         }
@@ -186,7 +190,10 @@ impl AppendLogs {
                 Opener::Holder(process_id) => (HELD_RECORD, process_id),
             };
             let header = RecordHeader { process_id, kind, ..RecordHeader::zeroed() };
-            File::options().append(true).open(&log.path)?.write_all(bytemuck::bytes_of(&header))?;
+            nfs::write_and_close(
+                File::options().append(true).open(&log.path)?,
+                bytemuck::bytes_of(&header),
+            )?;
         }
         Ok(())
     }

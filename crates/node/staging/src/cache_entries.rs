@@ -16,6 +16,7 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use respare_publisher::error::IoTolerance;
+use respare_publisher::nfs;
 use respare_publisher::revision::Revision;
 use respare_types::{Epoch, Generation};
 
@@ -36,7 +37,10 @@ pub fn get_linked_file_path(entry_path: &Path) -> PathBuf {
 pub fn add_rewrite(entry_path: &Path, epoch: Epoch) -> io::Result<()> {
     let marker = get_marker_path(entry_path, "rewrites");
     fs::create_dir_all(marker.parent().unwrap_or(&marker))?;
-    File::options().append(true).create(true).open(marker)?.write_all(&epoch.0.to_ne_bytes())
+    nfs::write_and_close(
+        File::options().append(true).create(true).open(marker)?,
+        epoch.0.to_ne_bytes(),
+    )
 }
 
 /// Returns whether the job has changed the file only through logged descriptors since the cut of `epoch`.

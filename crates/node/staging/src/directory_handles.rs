@@ -96,7 +96,7 @@ impl Workspace {
     pub fn log_directory_rename(&mut self, source: &OutputName, target: &OutputName) -> Result<()> {
         let temporary = self.root.join(LOG_DIRECTORY).join(generate_unique_name("entry"));
         self.directory.create_staging_parents(&temporary)?;
-        fs::write(&temporary, encode(&(source, target))).context("write", &temporary)?;
+        nfs::write_file(&temporary, encode(&(source, target))).context("write", &temporary)?;
         for index in self.directory_handles.next_index.. {
             let path = self.get_log_entry_path(index);
             let result = fs::hard_link(&temporary, &path).tolerate(ErrorKind::AlreadyExists);

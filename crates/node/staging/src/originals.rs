@@ -34,6 +34,7 @@ use respare_publisher::directory::{
 };
 use respare_publisher::error::{IoContext, IoTolerance, Result};
 use respare_publisher::name::OutputName;
+use respare_publisher::nfs;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 
 use crate::append_log::{
@@ -155,7 +156,7 @@ fn refresh_original(saved: &Path, path: &Path) -> io::Result<()> {
     if original.symlink_metadata()?.is_file()
         && let Some(entry) = find_entry(path)?.filter(|it| it.is_file() && it.nlink() == 1)
     {
-        fs::write(saved.join(IDENTITY_NAME), format_identity(&entry))?;
+        nfs::write_file(saved.join(IDENTITY_NAME), format_identity(&entry))?;
         let temporary = tempfile::tempdir_in(saved.parent().unwrap_or(saved))?;
         let copy = temporary.path().join(ORIGINAL_NAME);
         copy_entry(path, &copy).and_then(|()| fs::rename(copy, original))?;
@@ -312,7 +313,7 @@ impl Originals {
             linked_original.as_deref().unwrap_or(path),
             &temporary.path().join(ORIGINAL_NAME),
         )
-        .and_then(|()| fs::write(temporary.path().join(IDENTITY_NAME), &inode_key))
+        .and_then(|()| nfs::write_file(temporary.path().join(IDENTITY_NAME), &inode_key))
         .and_then(|()| symlink(path, temporary.path().join(PATH_NAME)))
         .and_then(|()| fs::rename(temporary.path(), &saved));
         // Another agent has been first, and its rank may have changed `path` during the copy.

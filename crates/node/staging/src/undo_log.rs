@@ -26,6 +26,7 @@ use respare_output_client::private_directories::create_private_directories;
 use respare_output_client::protocol::RESTORED_FILE_PREFIX;
 use respare_publisher::directory::{OWNER_PERMISSIONS, generate_unique_name};
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
+use respare_publisher::nfs;
 use respare_publisher::other_writers::has_writer;
 use respare_types::{Epoch, Generation, JobId};
 use rustix::fs::{FlockOperation, flock};
@@ -400,14 +401,14 @@ impl UndoLog {
         copy.as_file().set_permissions(file.metadata()?.permissions())?;
         // The other process can have appended during the copy.
         let foreign = ForeignAppends::find(&file, &logs, Some(foreign.start)).unwrap_or(foreign);
-        copy.write_all(&foreign.bytes)?;
+        nfs::write_and_close(copy.as_file().try_clone()?, &foreign.bytes)?;
         copy.persist(&linked_path)?;
         // The image lacks these bytes at another rollback to this epoch too.
         let new_entry_path = link.get_path(&new_entry_path);
         write_entry(&new_entry_path, path, true)?;
         let marker = cache_entries::get_shared_marker_path(&new_entry_path, epoch);
         create_private_directories(marker.parent().expect("a marker lies in a directory"))?;
-        fs::write(marker, foreign.start.to_string()).map(|()| true)
+        nfs::write_file(marker, foreign.start.to_string()).map(|()| true)
     }
 }
 
@@ -506,6 +507,7 @@ fn persist_entry(
     if let Some(mut content) = content {
         io::copy(&mut content, entry.as_file_mut())?;
     }
+    nfs::close_file(entry.as_file().try_clone()?)?;
     match entry.persist_noclobber(entry_path) {
         Err(failure) if failure.error.kind() == ErrorKind::AlreadyExists => Ok(false),
         result => result.map(|_| true).map_err(Into::into),

@@ -1,4 +1,5 @@
 /* What stable Rust cannot express. Each part only passes its arguments on. */
+#include <pthread.h>
 #include <stdarg.h>
 #include <stdbool.h>
 #include <stddef.h>
@@ -27,6 +28,18 @@ HIDDEN struct thread_state *locate_thread_state(void) {
 HIDDEN void call_with_stack_words(size_t word_count, void *context, void (*function)(void *context, void *words)) {
     size_t words[word_count + 1];
     function(context, words);
+}
+
+/* Rust has no weak symbols. Before glibc 2.34, these exist only with libpthread, as cancellation does. Unlike the
+ * handlers of pthread_cleanup_push, theirs also run at a longjmp. */
+__attribute__((weak)) void _pthread_cleanup_push(struct _pthread_cleanup_buffer *buffer, void (*handler)(void *), void *context);
+__attribute__((weak)) void _pthread_cleanup_pop(struct _pthread_cleanup_buffer *buffer, int runs_handler);
+
+HIDDEN void call_with_cleanup_handler(void (*function)(void *), void *context, void (*handler)(void *), void *handler_context) {
+    struct _pthread_cleanup_buffer buffer;
+    if (_pthread_cleanup_push) _pthread_cleanup_push(&buffer, handler, handler_context);
+    function(context);
+    if (_pthread_cleanup_push) _pthread_cleanup_pop(&buffer, 0);
 }
 
 /* Rust can neither read a return address nor guarantee a jump. The loader searches the RUNPATH of the object

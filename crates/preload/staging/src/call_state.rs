@@ -1,7 +1,7 @@
 //! The calls that are in progress, in the process and on each thread.
 
 use core::cell::Cell;
-use core::ffi::{c_int, c_uint};
+use core::ffi::{c_int, c_uint, c_void};
 use core::sync::atomic::AtomicU32;
 use core::sync::atomic::Ordering::SeqCst;
 
@@ -94,6 +94,51 @@ pub(crate) fn call_cancellably<T>(call: impl FnOnce() -> T) -> T {
     let result = call();
     pthread_setcanceltype(previous_type, &mut 0);
     result
+}
+
+/// Delays a cancellation during `call` until the next cancellation point.
+pub(crate) fn call_uncancellably<T>(call: impl FnOnce() -> T) -> T {
+    let cancellation = DisabledCancellation::begin();
+    let result = call();
+    pthread_setcancelstate(cancellation.0, &mut 0);
+    result
+}
+
+unsafe extern "C" {
+    fn call_with_cleanup_handler(
+        function: unsafe extern "C" fn(*mut c_void),
+        context: *mut c_void,
+        handler: unsafe extern "C" fn(*mut c_void),
+        handler_context: *mut c_void,
+    );
+}
+
+/// Passes `state` to `call`, and then drops it, even if a cancellation or a signal handler's `longjmp`
+/// leaves `call`. Neither runs a destructor.
+pub(crate) fn call_with_cleanup<S, T>(state: S, call: impl FnOnce(&mut S) -> T) -> T {
+    unsafe extern "C" fn call_closure(closure: *mut c_void) {
+        // SAFETY: the context points to the closure below.
+        unsafe { (*closure.cast::<&mut dyn FnMut()>())() }
+    }
+    unsafe extern "C" fn drop_state<S>(state: *mut c_void) {
+        // SAFETY: the frame that owns the state never continues.
+        unsafe { state.cast::<S>().drop_in_place() }
+    }
+    let (mut state, mut call, mut result) = (state, Some(call), None);
+    let pointer = &raw mut state;
+    // SAFETY: only the closure uses the state until the call below returns.
+    let mut closure: &mut dyn FnMut() =
+        &mut || result = call.take().map(|call| call(unsafe { &mut *pointer }));
+    // SAFETY: each function gets the context that it expects.
+    unsafe {
+        call_with_cleanup_handler(
+            call_closure,
+            (&raw mut closure).cast(),
+            drop_state::<S>,
+            pointer.cast(),
+        );
+    }
+    result.expect("the closure has run")
 }
 
 /// Holds the thread's previous cancellation state.

@@ -4,12 +4,14 @@
 use core::ffi::{CStr, c_int};
 
 use libc::{EDQUOT, EHOSTDOWN, EIO, ENOSPC, ENOTCONN, ESHUTDOWN, ESTALE, ETIMEDOUT};
-use respare_interpose::{Errno, PathBuffer, ReturnValue, SavedErrno, get_errno, set_errno};
+use respare_interpose::{Errno, ReturnValue, SavedErrno, get_errno, set_errno};
 
 use crate::agent::{CallKind, PathCall};
+use crate::buffers::allocate_path;
 use crate::descriptors::{INPUT_FLAG, report_path};
+use crate::environment::LAUNCH_DIRECTORY;
 use crate::kernel;
-use crate::locations::{is_staging_path, split_staging_path};
+use crate::locations::{is_in_protected_directory, is_staging_path, split_staging_path};
 
 /// As in staging's `call_errors.rs`.
 const PREALLOCATION_FLAG: c_int = 1 << 30;
@@ -23,7 +25,7 @@ fn is_outage_error(error: Errno) -> bool {
 /// then removed the file, which gives `ESTALE` in a plain run too.
 #[inline(never)]
 fn is_only_file_stale(descriptor: c_int, launch_directory: &[u8]) -> bool {
-    let mut path = PathBuffer::new();
+    let mut path = allocate_path();
     kernel::read_file_system(descriptor).is_err()
         && path.append_text(launch_directory).is_ok()
         && kernel::read_path_file_system(path.as_c_str()).is_ok()
@@ -39,7 +41,7 @@ fn report_failed_write(descriptor: c_int, path: &CStr, error: Errno) {
 
 #[inline(never)]
 fn with_descriptor_path(descriptor: c_int, report: impl FnOnce(&CStr)) {
-    let mut path = PathBuffer::new();
+    let mut path = allocate_path();
     kernel::read_descriptor_path(descriptor, &mut path);
     report(path.as_c_str());
 }
@@ -85,24 +87,46 @@ fn report_failed_call(call: PathCall, path: &CStr) {
     }
 }
 
+fn is_protected_input(descriptor: c_int) -> bool {
+    kernel::read_status_flags(descriptor) & (libc::O_ACCMODE | libc::O_SYNC) == INPUT_FLAG
+}
+
 /// Call it if a change through `descriptor` has failed and set `errno`.
 pub(crate) fn check_failed_change(descriptor: c_int) {
     let _errno = SavedErrno::save();
     let error = Errno::get_last();
     if is_outage_error(error) {
         with_descriptor_path(descriptor, |path| report_failed_write(descriptor, path, error));
-    } else if !matches!(error.0, libc::EAGAIN | libc::EINTR)
-        && kernel::read_status_flags(descriptor) & (libc::O_ACCMODE | libc::O_SYNC) == INPUT_FLAG
-    {
+    } else if !matches!(error.0, libc::EAGAIN | libc::EINTR) && is_protected_input(descriptor) {
         with_descriptor_path(descriptor, |path| report_path(CallKind::ChangeInput, 0, path));
     }
 }
 
-/// Returns `result`, that of a write, a copy, a sync or an `fstat` of `descriptor`. The error of a copy can be its
+/// Returns `result`, that of a write, a copy, or a sync of `descriptor`. The error of a copy can be its
 /// source's, so only an outage is reported.
 pub(crate) fn check_write_result<T: ReturnValue>(descriptor: c_int, result: T) -> T {
     if result == T::FAILURE && is_outage_error(Errno::get_last()) {
         check_failed_change(descriptor);
+    }
+    result
+}
+
+/// Returns `result`, that of an `fstat` of `descriptor`. As for a path, an outage is reported for a
+/// working copy, a published file or an input.
+pub(crate) fn check_status_result<T: ReturnValue>(descriptor: c_int, result: T) -> T {
+    if result == T::FAILURE && is_outage_error(Errno::get_last()) {
+        let _errno = SavedErrno::save();
+        let error = Errno::get_last();
+        with_descriptor_path(descriptor, |path| {
+            if is_staging_path(path.to_bytes()) {
+                report_failed_write(descriptor, path, error);
+            } else if (is_in_protected_directory(path.to_bytes()) || is_protected_input(descriptor))
+                && !(error.0 == ESTALE
+                    && is_only_file_stale(descriptor, LAUNCH_DIRECTORY.get_bytes()))
+            {
+                report_path(CallKind::ReportFailedWrite, error.0, path);
+            }
+        });
     }
     result
 }

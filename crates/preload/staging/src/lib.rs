@@ -2,8 +2,7 @@
 //!
 //! It runs in signal handlers, after `vfork`, on small stacks and before libc is initialized:
 //! - Nothing allocates or waits for a lock.
-//! - A function with a path buffer or a `Message` is `#[inline(never)]` unless its callers need the
-//!   buffer too, since Rust touches every page of a frame.
+//! - Paths and messages come from `buffers`, except where they must exist at an `exec`.
 //! - A call that succeeds leaves `errno` unchanged.
 //!
 //! `c/` has the few parts that stable Rust cannot express.
@@ -18,6 +17,8 @@ mod image;
 
 #[cfg(feature = "staging")]
 mod agent;
+#[cfg(feature = "staging")]
+mod buffers;
 #[cfg(feature = "staging")]
 mod call_state;
 #[cfg(feature = "staging")]

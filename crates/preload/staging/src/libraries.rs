@@ -13,6 +13,7 @@ use respare_interpose::{
 };
 
 use crate::agent::{CallKind, Message, forward_call};
+use crate::buffers::allocate_path;
 use crate::call_state::ActiveCall;
 use crate::environment::has_agent;
 use crate::programs::{is_agent_library, translate_path};
@@ -156,7 +157,7 @@ fn is_resolved_earlier(object: &LinkMap, name: &CStr) -> bool {
 fn check_dependency(object: &LinkMap, name: &CStr) {
     let mut search = Search {
         name: name.to_bytes(),
-        candidate: &mut PathBuffer::new(),
+        candidate: &mut allocate_path(),
         message: &mut Message::new(),
     };
     match search.search_library(object) {
@@ -259,7 +260,7 @@ fn load_staged_library(path: &CStr, flags: c_int, caller: Opaque) -> Option<Opaq
     let object = find_object(caller).or_else(|| unsafe { read_loader_state().program.as_ref() })?;
     let mut search = Search {
         name: path.to_bytes(),
-        candidate: &mut PathBuffer::new(),
+        candidate: &mut allocate_path(),
         message: &mut Message::new(),
     };
     // SAFETY: `path` is a string, and the program has asked for this library.

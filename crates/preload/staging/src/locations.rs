@@ -6,6 +6,7 @@ use core::sync::atomic::Ordering::SeqCst;
 
 use respare_interpose::{ByteString, PathBuffer};
 
+use crate::buffers::allocate_path;
 use crate::environment::{
     LAUNCH_DIRECTORY, OUTPUT_DIRECTORY, OUTSIDE_FLAG_PATH, TEMPORARY_DIRECTORY,
     UNPROTECTED_DIRECTORIES, is_serving_mpi, is_verify_run,
@@ -30,7 +31,7 @@ pub(crate) fn is_staging_path(path: &[u8]) -> bool {
 /// Returns whether `descriptor` refers to a working copy or a listing.
 #[inline(never)]
 pub(crate) fn is_in_staging(descriptor: c_int) -> bool {
-    let mut path = PathBuffer::new();
+    let mut path = allocate_path();
     kernel::read_descriptor_path(descriptor, &mut path);
     is_staging_path(&path)
 }
@@ -54,6 +55,12 @@ pub(crate) fn is_unprotected(path: &[u8]) -> bool {
         .get_bytes()
         .split(|&byte| byte == b':')
         .any(|directory| is_inside(path, directory))
+}
+
+/// Returns whether the resolved `path` is in the launch directory or the output directory, and not unprotected.
+pub(crate) fn is_in_protected_directory(path: &[u8]) -> bool {
+    (is_inside(path, LAUNCH_DIRECTORY.get_bytes()) || is_inside(path, OUTPUT_DIRECTORY.get_bytes()))
+        && !is_unprotected(path)
 }
 
 /// The agent stages nothing in these directories; staging's `outside.rs` has the same list.
@@ -178,7 +185,7 @@ fn resolve_path(path: &mut PathBuffer, resolved: &mut PathBuffer) -> Location {
 /// It follows links itself, which saves a round trip.
 #[inline(never)]
 pub(crate) fn needs_agent(path: &mut PathBuffer, access: Access) -> bool {
-    let mut resolved = PathBuffer::new();
+    let mut resolved = allocate_path();
     match resolve_path(path, &mut resolved) {
         Location::Kernel => return false,
         Location::Staged => return true,

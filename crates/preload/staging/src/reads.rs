@@ -9,6 +9,7 @@ use respare_interpose::{ByteString, PathBuffer, SavedErrno, declare_next, interp
 
 use crate::Opaque;
 use crate::agent::{CallKind, Message, forward_call};
+use crate::buffers::allocate_path;
 use crate::call_state::ForwardedCall;
 use crate::environment::{LAUNCH_DIRECTORY, OUTPUT_DIRECTORY};
 use crate::kernel::{self, NANOSECONDS_PER_SECOND};
@@ -64,7 +65,7 @@ pub(crate) fn watch_reads(descriptor: c_int, is_watched: bool) {
 /// Adds the length and the times of the file `name` in `directory` to `hash`.
 #[inline(never)]
 fn hash_file_status(hash: u64, directory: &[u8], name: &[u8]) -> u64 {
-    let mut path = PathBuffer::new();
+    let mut path = allocate_path();
     let fields = path
         .assign_parts(&[directory, b"/", name])
         .and_then(|()| {
@@ -103,7 +104,7 @@ fn request_refresh(path: &PathBuffer) {
 #[inline(never)]
 fn refresh_copy(descriptor: c_int, watch: &Watch, now: u64) {
     const FILES_DIRECTORY: &[u8] = b"/files/";
-    let mut path = PathBuffer::new();
+    let mut path = allocate_path();
     kernel::read_descriptor_path(descriptor, &mut path);
     let rest = split_staging_path(&path).unwrap_or_default().1;
     let Some(index) = rest.find_text(FILES_DIRECTORY) else {

@@ -159,7 +159,7 @@ pub fn fail_restore(cause: &str) -> ! {
 /// provided thread level.
 pub fn start_mpi(
     library: &Path,
-    required_thread_level: c_int,
+    required_thread_level: Option<c_int>,
     layer: &'static dyn MpiLayer,
 ) -> c_int {
     let library = CString::new(library.as_os_str().as_bytes()).expect("a path has no zero byte");

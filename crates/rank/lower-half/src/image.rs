@@ -85,7 +85,9 @@ impl Imager {
         let library = library.unwrap_or_else(|cause| fail_unsupported(&cause));
         *self.launch.mpi_context =
             MpiContext { working_directory, host_variables, has_inputs: !inputs.is_empty() };
-        self.launch.mpi = Some(launch.clone());
+        // The default can come from a file of this host.
+        let thread_level = launch.thread_level.or(Some(library.thread_level));
+        self.launch.mpi = Some(MpiLaunch { thread_level, ..launch.clone() });
         self.mpi = Some(library);
         self.mpi_inputs = inputs;
         library.thread_level

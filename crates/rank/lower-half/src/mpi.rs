@@ -15,6 +15,8 @@ use crate::collectives::Communicator;
 const MPICH_COMM_WORLD: usize = 0x4400_0000;
 const THREAD_MULTIPLE: c_int = 3;
 
+type InitFunction = unsafe extern "C" fn(usize, usize) -> c_int;
+type QueryThreadFunction = unsafe extern "C" fn(&mut c_int) -> c_int;
 type InitThreadFunction = unsafe extern "C" fn(usize, usize, c_int, &mut c_int) -> c_int;
 type ProbeFunction = unsafe extern "C" fn(c_int, c_int, usize, &mut c_int, &mut [u64; 8]) -> c_int;
 
@@ -105,9 +107,18 @@ impl MpiLibrary {
             };
             let init_thread: InitThreadFunction =
                 std::mem::transmute(find_function(c"PMPI_Init_thread")?);
+            let init: InitFunction = std::mem::transmute(find_function(c"PMPI_Init")?);
+            let query_thread: QueryThreadFunction =
+                std::mem::transmute(find_function(c"PMPI_Query_thread")?);
             let probe: ProbeFunction = std::mem::transmute(find_function(c"PMPI_Iprobe")?);
             let mut thread_level = 0;
-            let error = init_thread(0, 0, launch.thread_level, &mut thread_level);
+            let error = match launch.thread_level {
+                Some(required_level) => init_thread(0, 0, required_level, &mut thread_level),
+                None => match init(0, 0) {
+                    0 => query_thread(&mut thread_level),
+                    error => error,
+                },
+            };
             if error != 0 {
                 return Err(format!("cannot initialize MPI: error code {error}"));
             }

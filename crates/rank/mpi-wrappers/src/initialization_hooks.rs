@@ -6,6 +6,8 @@
 
 use std::ffi::{CStr, c_int};
 use std::sync::Once;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use respare_image::{fail_unsupported, is_enabled, patch_function_entries};
 use respare_rank_ipc::environment::{LAUNCHER_RANK_VARIABLES, PMI_RANK, PMIX_RANK};
@@ -19,7 +21,7 @@ use crate::lifecycle;
 /// A function with fewer parameters ignores the other arguments.
 type Initializer = unsafe extern "C" fn(usize, usize, usize, usize) -> c_int;
 
-const SINGLE_THREAD_LEVEL: c_int = 0;
+static HAS_WRITTEN_CONTROL_VARIABLE: AtomicBool = AtomicBool::new(false);
 
 fn require_library() -> Library {
     Library::find_mpi().unwrap_or_else(|| {
@@ -29,7 +31,7 @@ fn require_library() -> Library {
 }
 
 extern "C" fn replace_init() -> c_int {
-    lifecycle::initialize(&require_library(), SINGLE_THREAD_LEVEL);
+    lifecycle::initialize(&require_library(), None);
     0
 }
 
@@ -39,7 +41,7 @@ extern "C" fn replace_init_thread(
     required_level: c_int,
     provided_level: Option<&mut c_int>,
 ) -> c_int {
-    let level = lifecycle::initialize(&require_library(), required_level);
+    let level = lifecycle::initialize(&require_library(), Some(required_level));
     provided_level.into_iter().for_each(|provided_level| *provided_level = level);
     0
 }
@@ -92,14 +94,23 @@ fn remove_conflicting_interface(library: &Library) {
     }
 }
 
-/// Returns the next definition of `name`. A library that `dlopen` has loaded can be out of scope.
 fn prepare_initializer(name: &CStr) -> Initializer {
     static REDIRECTION: Once = Once::new();
     let library = require_library();
     remove_conflicting_interface(&library);
     if is_rank(&library) {
+        if HAS_WRITTEN_CONTROL_VARIABLE.load(Relaxed) {
+            fail_unsupported(
+                "calls MPI_T_cvar_write, which process images do not support; set the variable in the environment",
+            );
+        }
         REDIRECTION.call_once(|| redirect_entries(&library));
     }
+    find_next_definition(&library, name)
+}
+
+/// A library that `dlopen` has loaded can be out of scope.
+fn find_next_definition(library: &Library, name: &CStr) -> Initializer {
     // SAFETY: `name` is a C string.
     let next = unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) } as usize;
     let address = Some(next).filter(|&next| next != 0).or_else(|| library.find_export(name));
@@ -115,6 +126,24 @@ fn prepare_session(name: &CStr) -> Initializer {
         fail_unsupported("calls MPI_Session_init, which process images do not support");
     }
     prepare_initializer(name)
+}
+
+/// Before `MPI_Init`, a write reaches only the application's copy of the library.
+fn write_control_variable(name: &CStr, handle: usize, value: usize) -> c_int {
+    // SAFETY: the arguments are the application's.
+    let code = unsafe { find_next_definition(&require_library(), name)(handle, value, 0, 0) };
+    HAS_WRITTEN_CONTROL_VARIABLE.fetch_or(code == 0, Relaxed);
+    code
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn MPI_T_cvar_write(handle: usize, value: usize) -> c_int {
+    write_control_variable(c"MPI_T_cvar_write", handle, value)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn PMPI_T_cvar_write(handle: usize, value: usize) -> c_int {
+    write_control_variable(c"PMPI_T_cvar_write", handle, value)
 }
 
 macro_rules! define_initializers {

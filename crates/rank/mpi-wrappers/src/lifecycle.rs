@@ -50,8 +50,8 @@ fn get_initialization() -> &'static Initialization {
     INITIALIZATION.get().expect("the wrappers are installed after the initialization")
 }
 
-/// Returns the provided thread level.
-pub(crate) fn initialize(library: &Library, required_level: c_int) -> c_int {
+/// Returns the provided thread level. `required_level` is `None` for `MPI_Init`.
+pub(crate) fn initialize(library: &Library, required_level: Option<c_int>) -> c_int {
     let is_open_mpi = library.is_open_mpi();
     if !is_open_mpi && library.find_export(c"MPIR_Dup_fn").is_none() {
         let path = library.path.display();

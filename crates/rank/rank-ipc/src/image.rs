@@ -53,7 +53,8 @@ pub enum HostProperty {
 pub struct MpiLaunch {
     /// The paths of the MPI library's dependencies in load order, and then its own.
     pub libraries: Vec<CString>,
-    pub thread_level: i32,
+    /// The required level, or `None` for the default of `MPI_Init`, which each library reads from its own variable.
+    pub thread_level: Option<i32>,
     /// The variables to set, or with `None` to remove, before MPI starts.
     pub environment_changes: Vec<(CString, Option<CString>)>,
 }

@@ -27,6 +27,7 @@ use respare_publisher::directory::{
 };
 use respare_publisher::error::{IoContext, IoTolerance, Result};
 use respare_publisher::name::OutputName;
+use respare_publisher::nfs;
 use respare_publisher::revision::Revision;
 use respare_types::Generation;
 use serde::Serialize;
@@ -176,7 +177,7 @@ impl InitialRecord {
     pub fn write_value(&self, file_name: &str, value: &impl Serialize) -> Result<()> {
         let temporary = self.root.join(generate_unique_name("value"));
         let bytes = postcard::to_stdvec(value).expect("names and numbers can be encoded");
-        fs::write(&temporary, bytes).context("write", &temporary)?;
+        nfs::write_file(&temporary, bytes).context("write", &temporary)?;
         sync_path(&temporary)?;
         replace_shared_path(&temporary, &self.root.join(file_name))
     }

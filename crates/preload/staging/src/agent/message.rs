@@ -7,6 +7,8 @@ use core::iter;
 use libc::{EIO, ENAMETOOLONG, sockaddr_un, socklen_t};
 use respare_interpose::{Errno, PATH_MAX, SavedErrno, TextBuffer};
 
+use crate::buffers::Buffer;
+use crate::call_state::call_uncancellably;
 use crate::environment::{MAX_SOCKET_NAME_BYTES, get_client_id, get_socket_name, has_agent};
 use crate::identity::FileId;
 use crate::kernel::{self, OwnedDescriptor, repeat_interrupted};
@@ -85,8 +87,12 @@ impl<const CAPACITY: usize> Packet<CAPACITY> {
         self.0.append_text(text)
     }
 
-    /// Replaces the request with its reply.
+    /// Replaces the request with its reply. It is no cancellation point, as `stat` or `mkdir` is none.
     fn exchange_request(&mut self) -> Result<()> {
+        call_uncancellably(|| self.send_and_receive())
+    }
+
+    fn send_and_receive(&mut self) -> Result<()> {
         let _errno = SavedErrno::save();
         let (address, length) = create_address(b"").ok_or(Errno(EIO))?;
         // SAFETY: the call takes no pointer.
@@ -188,16 +194,31 @@ pub(crate) struct Message {
 }
 
 impl Message {
+    /// # Safety
+    /// `pointer` must be valid for writes.
     #[inline(always)]
-    pub(crate) fn new() -> Self {
-        let mut message = core::mem::MaybeUninit::<Self>::uninit();
-        let pointer = message.as_mut_ptr();
-        // SAFETY: every field is written. A struct expression would also fill the packet's bytes.
+    unsafe fn initialize_at(pointer: *mut Self) {
+        // SAFETY: the caller guarantees it. A struct expression would also fill the packet's bytes.
         unsafe {
             (&raw mut (*pointer).packet).write(Packet::new());
             (&raw mut (*pointer).path_start).write(None);
             (&raw mut (*pointer).is_input).write(false);
             (&raw mut (*pointer).identity).write(StagedIdentity::default());
+        }
+    }
+
+    pub(crate) fn new() -> Buffer<Self> {
+        // SAFETY: every field is written.
+        unsafe { Buffer::allocate(|pointer| Self::initialize_at(pointer)) }
+    }
+
+    /// For a message that must exist at an `exec`.
+    #[inline(always)]
+    pub(crate) fn create_on_stack() -> Self {
+        let mut message = core::mem::MaybeUninit::<Self>::uninit();
+        // SAFETY: every field is written.
+        unsafe {
+            Self::initialize_at(message.as_mut_ptr());
             message.assume_init()
         }
     }
@@ -230,6 +251,16 @@ impl Message {
         self.packet.0.clear();
         self.path_start = format(&mut self.packet.0).map(|()| 0);
         self.path_start.is_some()
+    }
+
+    /// See [`Packet::send_report`].
+    pub(crate) fn send_report(
+        &mut self,
+        operation: Operation,
+        text: Option<&[u8]>,
+        fields: &[u64],
+    ) {
+        self.packet.send_report(operation, text, fields);
     }
 
     /// `fields` are those of `Operation::Lock`.

@@ -8,6 +8,7 @@ use libc::{
 use respare_interpose::{ByteString, Errno, PathBuffer, SavedErrno, parse_number};
 
 use super::{Message, Operation, Outcome, refuse_process};
+use crate::buffers::allocate_path;
 use crate::call_state::ForwardedCall;
 use crate::code_files::{self, CODE_FILE_FLAG, MAIN_SCRIPT_FLAG};
 use crate::environment::{REPLACED_CODE, WRITE_LOG_PATH, has_regions, is_serving_mpi};
@@ -120,7 +121,7 @@ fn put_path(message: &mut Message, directory: c_int, path: &[u8], access: Access
     }
     let _errno = SavedErrno::save();
     let is_relative = !path.starts_with(b"/");
-    let mut base = PathBuffer::new();
+    let mut base = allocate_path();
     let mut is_base_removed = false;
     if is_relative && directory == AT_FDCWD {
         is_base_removed = read_working_directory(&mut base);
@@ -152,7 +153,7 @@ fn start_request(message: &mut Message, kind: CallKind) -> bool {
 fn log_unstaged_write(directory: c_int, path: &CStr) {
     #[inline(never)]
     fn append_entry(log_path: &CStr, directory: c_int, path: &CStr) -> Result<()> {
-        let mut base = PathBuffer::new();
+        let mut base = allocate_path();
         if !path.to_bytes().starts_with(b"/") {
             kernel::read_link(kernel::format_descriptor_link(directory).as_c_str(), &mut base)?;
         }
@@ -246,7 +247,7 @@ fn resolve_process_link(message: &mut Message, call: PathCall, path: &CStr) -> R
         kind => kind == CallKind::ChangeAttributes && call.flags & AT_SYMLINK_NOFOLLOW == 0,
     };
     redirect_process(message, path.to_bytes());
-    let mut expanded = PathBuffer::new();
+    let mut expanded = allocate_path();
     if expand_process_link(
         message.get_path().unwrap_or(path).to_bytes(),
         changes_target,
@@ -309,7 +310,7 @@ pub(crate) fn forward_descriptor(
     descriptor: c_int,
 ) -> Result<Option<&CStr>> {
     let _errno = SavedErrno::save();
-    let mut own_path = PathBuffer::new();
+    let mut own_path = allocate_path();
     kernel::read_descriptor_path(descriptor, &mut own_path);
     filter::unblock_filter_signal();
     let flags = if identity::is_staged_descriptor(descriptor) { STAGED_DESCRIPTOR_FLAG } else { 0 };
@@ -335,7 +336,7 @@ fn put_pair_path(message: &mut Message, directory: c_int, path: &CStr) -> Result
         Access { is_change: true, is_open: false, checks_temporary_files: false, is_code: false };
     #[inline(never)]
     fn put_expanded_path(message: &mut Message, directory: c_int, path: &[u8]) -> Result<bool> {
-        let mut expanded = PathBuffer::new();
+        let mut expanded = allocate_path();
         let is_expanded = expand_process_link(path, false, &mut expanded);
         put_path(message, directory, if is_expanded { &expanded } else { path }, CHANGE)
     }

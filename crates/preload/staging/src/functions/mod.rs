@@ -19,7 +19,7 @@ pub(crate) use self::paths::read_working_directory;
 pub(crate) use self::tree_walk::{EntryKind, Visitor, walk_if_staged};
 use crate::Text;
 use crate::agent::{Message, Outcome, PathCall, forward_call};
-use crate::call_state::ForwardedCall;
+use crate::call_state::{ForwardedCall, call_with_cleanup};
 use crate::failures::check_path_call;
 
 /// Stages `call` on `path`. Unless the agent has performed or refused it, `proceed` must make it on the
@@ -32,17 +32,18 @@ pub(crate) unsafe fn stage_with_message<T: ReturnValue>(
     path: Text,
     proceed: impl FnOnce(Text, &Message) -> T,
 ) -> T {
-    let _call = ForwardedCall::begin();
     let call = call.into();
-    let mut message = Message::new();
     // SAFETY: the caller guarantees it.
-    match forward_call(&mut message, call, unsafe { borrow_text(path) }.unwrap_or_default()) {
-        Ok(Outcome::Proceed) => check_path_call(call, message.get_path(), || {
-            proceed(message.select_path(path), &message)
-        }),
-        Ok(Outcome::Done) => T::ZERO,
-        Err(error) => error.report_failure(),
-    }
+    let program_path = unsafe { borrow_text(path) }.unwrap_or_default();
+    call_with_cleanup((Message::new(), ForwardedCall::begin()), |(message, _)| {
+        match forward_call(message, call, program_path) {
+            Ok(Outcome::Proceed) => check_path_call(call, message.get_path(), || {
+                proceed(message.select_path(path), message)
+            }),
+            Ok(Outcome::Done) => T::ZERO,
+            Err(error) => error.report_failure(),
+        }
+    })
 }
 
 /// # Safety

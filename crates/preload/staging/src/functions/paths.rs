@@ -10,6 +10,7 @@ use respare_interpose::{Errno, PATH_MAX, PathBuffer, SavedErrno, export, get_var
 
 use super::stage_with_message;
 use crate::agent::{CallKind, Message, forward_call};
+use crate::buffers::allocate_path;
 use crate::call_state::{ForwardedCall, StagedPaths};
 use crate::environment::{LAUNCH_DIRECTORY, has_agent};
 use crate::identity::stat_target;
@@ -78,7 +79,7 @@ fn find_working_directory(path: &mut PathBuffer) -> Result<()> {
 /// `result` must be null, or have `size` bytes.
 #[inline(never)]
 pub(crate) unsafe fn read_working_directory(result: *mut c_char, size: usize) -> c_long {
-    let mut path = PathBuffer::new();
+    let mut path = allocate_path();
     match find_working_directory(&mut path) {
         Err(error) => error.report_failure(),
         Ok(()) if size == 0 => Errno(ERANGE).report_failure(),
@@ -115,7 +116,7 @@ interpose! {
         if !result.is_null() && size == 0 {
             return Errno(EINVAL).report_failure();
         }
-        let mut path = PathBuffer::new();
+        let mut path = allocate_path();
         match find_working_directory(&mut path) {
             Ok(()) => return_path(path.as_c_str(), result, size),
             Err(Errno(ENAMETOOLONG)) => {

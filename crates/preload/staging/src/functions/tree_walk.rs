@@ -8,6 +8,7 @@ use respare_interpose::{ByteString, Errno, PathBuffer, ReturnValue, interpose};
 
 use super::listings::scandir;
 use crate::agent::{CallKind, Message, Outcome, forward_call};
+use crate::buffers::allocate_path;
 use crate::call_state::ForwardedCall;
 use crate::environment::StringList;
 use crate::identity::{stat_link, stat_target};
@@ -204,12 +205,13 @@ fn walk_tree(root: &CStr, visit: Visitor, flags: c_int, dangling_kind: EntryKind
     if flags & FTW_CHDIR != 0 {
         return refuse_walk(b"nftw with FTW_CHDIR");
     }
-    let mut path = PathBuffer::new();
+    let mut path = allocate_path();
     if let Err(error) = path.append_text(root.to_bytes()) {
         return error.report_failure();
     }
     while path.len() > 1 && path.ends_with(b"/") {
-        path.truncate(path.len() - 1);
+        let length = path.len() - 1;
+        path.truncate(length);
     }
     let position = Position { name_offset: path.split_file_name().0.len() as c_int, level: 0 };
     let mut walk = Walk { visit, flags, dangling_kind, path: &mut path };

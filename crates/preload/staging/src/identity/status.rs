@@ -12,9 +12,10 @@ use respare_interpose::{
 
 use super::{FileId, is_empty_path};
 use crate::agent::{CallKind, Message, PathCall, forward_call};
+use crate::buffers::allocate_path;
 use crate::call_state::ForwardedCall;
 use crate::environment::OUTSIDE_FLAG_PATH;
-use crate::failures::{check_path_call, check_write_result};
+use crate::failures::{check_path_call, check_status_result};
 use crate::kernel::{self, check_result, has_type};
 use crate::locations::{is_in_staging, is_staging_path};
 use crate::{Result, Text};
@@ -39,6 +40,20 @@ unsafe fn stage_path(
         forward_call(message, CallKind::Inspect.at_directory(directory, flags), path)?;
     }
     Ok(message.select_path(path))
+}
+
+/// Calls `inspect`, which reads the status of the path in `message`, or else of `directory` if `is_descriptor`.
+fn check_inspection(
+    message: &Message,
+    directory: c_int,
+    is_descriptor: bool,
+    inspect: impl FnOnce() -> c_int,
+) -> Result<()> {
+    let result = match is_descriptor {
+        true => check_status_result(directory, inspect()),
+        false => check_path_call(CallKind::Inspect.into(), message.get_path(), inspect),
+    };
+    check_result(result).map(drop)
 }
 
 /// Gives a listing the status of its directory, since programs that walk a tree compare the two.
@@ -69,7 +84,7 @@ pub(super) unsafe fn read_path_status(
             // Before version 2.33, glibc exports no function of the `stat` family under its own name.
             None => call_unstaged!(libc::SYS_newfstatat, directory, path, result, flags) as c_int,
         };
-        check_result(check_path_call(CallKind::Inspect.into(), message.get_path(), inspect))?;
+        check_inspection(&message, directory, is_empty_path(path), inspect)?;
         (&mut *result, is_empty_path(path))
     };
     if message.identity.link_count != 0 {
@@ -97,7 +112,7 @@ pub(super) unsafe fn read_descriptor_status(
     // SAFETY: the caller passes a buffer, which a successful call fills.
     unsafe {
         let status = call_unstaged!(libc::SYS_fstat, descriptor, result);
-        check_result(check_write_result(descriptor, status))?;
+        check_result(check_status_result(descriptor, status))?;
         replace_listing_status(descriptor, &mut *result);
     }
     Ok(())
@@ -119,7 +134,7 @@ pub(super) unsafe fn read_extended_status(
     let result = unsafe {
         let path = stage_path(&mut message, directory, path, flags)?;
         let inspect = || NEXT_STATX.get_function()(directory, path, flags, mask, result);
-        check_result(check_path_call(CallKind::Inspect.into(), message.get_path(), inspect))?;
+        check_inspection(&message, directory, is_empty_path(path), inspect)?;
         // As in `replace_listing_status`.
         if is_empty_path(path)
             && has_type((*result).stx_mode, libc::S_IFDIR)
@@ -158,7 +173,7 @@ pub(super) fn find_working_copy(descriptor: c_int) -> FileId {
         let _ = forward_call(&mut message, PathCall::INSPECT_LINK, path.as_c_str());
         message.identity.id
     }
-    let mut path = PathBuffer::new();
+    let mut path = allocate_path();
     kernel::read_descriptor_path(descriptor, &mut path);
     if is_staging_path(&path) { request_id(&path) } else { FileId::default() }
 }
@@ -176,7 +191,7 @@ pub(super) fn has_reserved_inode(id: FileId, change_seconds: i64) -> bool {
     /// For the clock of another file server.
     const MARGIN_SECONDS: i64 = 3600;
     static CLAIM_SECONDS: AtomicI64 = AtomicI64::new(0);
-    let mut path = PathBuffer::new();
+    let mut path = allocate_path();
     if CLAIM_SECONDS.load(SeqCst) == 0
         && format_staging_path(&mut path, b"../job")
         && let Ok(status) = kernel::read_path_status(path.as_c_str())
@@ -201,7 +216,8 @@ pub(super) fn has_reserved_inode(id: FileId, change_seconds: i64) -> bool {
         if let Ok(status) = kernel::read_status_at(AT_FDCWD, path.as_c_str(), AT_SYMLINK_NOFOLLOW) {
             return status.st_dev == id.device;
         }
-        path.truncate(path.split_file_name().0.len().saturating_sub(1));
+        let parent_length = path.split_file_name().0.len().saturating_sub(1);
+        path.truncate(parent_length);
     }
     false
 }

@@ -103,7 +103,7 @@ fn execute_at_directory(
         }
         file = Some(own_path.as_c_str());
     }
-    let mut message = Message::new();
+    let mut message = Message::create_on_stack();
     let staged_path = find_program(&mut message, file, false)?;
     let path = staged_path.filter(|_| path.is_some_and(|path| !path.is_empty())).or(path);
     Ok(with_complete_environment(variables, |variables| {
@@ -118,7 +118,7 @@ fn execute_with_libc(
     variables: StringList,
     execute: impl FnOnce(Text, StringList) -> c_int,
 ) -> c_int {
-    let mut message = Message::new();
+    let mut message = Message::create_on_stack();
     let staged_path = match find_program(&mut message, path, searches) {
         Ok(staged_path) => staged_path,
         Err(error) => return error.report_failure(),

@@ -8,6 +8,7 @@ use respare_interpose::{ByteString, Errno, PathBuffer, TextBuffer};
 
 use super::count_bytes;
 use super::log::count_written_bytes;
+use crate::buffers::allocate_path;
 use crate::environment::{OUTSIDE_FLAG_PATH, TEMPORARY_DIRECTORY, get_client_id, get_socket_name};
 use crate::kernel::{self, OwnedDescriptor};
 use crate::locations::{is_staging_path, split_staging_path};
@@ -79,12 +80,12 @@ pub(super) fn format_link_path(descriptor: c_int, path: &mut PathBuffer) -> Opti
 /// it exists.
 #[inline(never)]
 pub(super) fn has_entry(name: &[u8]) -> bool {
-    format_entry_path(name, &mut PathBuffer::new()).is_some_and(kernel::is_present)
+    format_entry_path(name, &mut allocate_path()).is_some_and(kernel::is_present)
 }
 
 #[inline(never)]
 pub(super) fn is_unstaged_file(descriptor: c_int) -> bool {
-    format_link_path(descriptor, &mut PathBuffer::new()).is_some()
+    format_link_path(descriptor, &mut allocate_path()).is_some()
         && kernel::is_regular_file(descriptor)
 }
 
@@ -93,7 +94,7 @@ pub(super) fn is_unstaged_file(descriptor: c_int) -> bool {
 pub(super) fn has_link(descriptor: c_int) -> bool {
     let hash_client = || hash_text(get_client_id().into(), get_socket_name());
     let client_hash = hash_client();
-    format_link_path(descriptor, &mut PathBuffer::new())
+    format_link_path(descriptor, &mut allocate_path())
         .is_some_and(|path| kernel::check_access(path, libc::F_OK) != Err(Errno(libc::ENOENT)))
         || client_hash != hash_client()
 }
@@ -107,7 +108,7 @@ pub(super) fn truncate_path(path: &CStr) {
 /// It opens no descriptor, so a cut may interrupt it.
 #[inline(never)]
 pub(super) fn truncate_log(descriptor: c_int) {
-    if let Some(path) = format_link_path(descriptor, &mut PathBuffer::new()) {
+    if let Some(path) = format_link_path(descriptor, &mut allocate_path()) {
         truncate_path(path);
     }
 }

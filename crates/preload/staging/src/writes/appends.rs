@@ -6,13 +6,14 @@ use core::sync::atomic::Ordering::SeqCst;
 use core::sync::atomic::{AtomicBool, AtomicU32};
 
 use libc::{O_ACCMODE, O_APPEND, O_TRUNC, iovec, off_t};
-use respare_interpose::{Errno, PathBuffer, SavedErrno, declare_next, interpose};
+use respare_interpose::{Errno, SavedErrno, declare_next, interpose};
 
 use super::append_log::{
     LogState, Record, RecordKind, format_link_path, has_entry, has_link, is_unstaged_file,
     truncate_log, truncate_path, write_record,
 };
 use super::{NO_OFFSET, borrow_parts, count_bytes, read_offset};
+use crate::buffers::allocate_path;
 use crate::call_state::{ActiveCall, DisabledCancellation, get_thread_state};
 use crate::environment::{has_agent, is_verify_run};
 use crate::failures::check_write_result;
@@ -89,7 +90,7 @@ fn find_logged_flags(descriptor: c_int) -> Option<c_int> {
 /// Invalidates the log unless it can append `record`.
 #[inline(never)]
 fn update_log(descriptor: c_int, record: Option<Record>) -> Option<(LogState, AppendingThread)> {
-    let mut path = PathBuffer::new();
+    let mut path = allocate_path();
     let path = format_link_path(descriptor, &mut path)?;
     let log = match OwnedDescriptor::open_path(path, libc::O_WRONLY | O_APPEND) {
         Err(Errno(libc::ENOENT)) => return None,

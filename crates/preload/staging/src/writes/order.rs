@@ -8,9 +8,10 @@ use core::sync::atomic::AtomicBool;
 use core::sync::atomic::Ordering::{Acquire, Release};
 
 use libc::{STATX_INO, STATX_MODE, STATX_NLINK, STATX_SIZE, STATX_TYPE};
-use respare_interpose::{ByteString, PATH_MAX, PathBuffer, SavedErrno, TextBuffer};
+use respare_interpose::{ByteString, SavedErrno, TextBuffer};
 
-use crate::agent::{Operation, Packet};
+use crate::agent::{Message, Operation};
+use crate::buffers::allocate_path;
 use crate::call_state::ForwardedCall;
 use crate::environment::{OUTSIDE_FLAG_PATH, has_agent};
 use crate::kernel::{self, has_type};
@@ -68,7 +69,7 @@ fn decode_delay(mode: libc::mode_t) -> u64 {
 /// Reads the ticket counter of the generation, if `descriptor` is that of a working copy.
 #[inline(never)]
 fn read_counter(descriptor: c_int) -> Option<libc::statx> {
-    let mut path = PathBuffer::new();
+    let mut path = allocate_path();
     kernel::read_descriptor_path(descriptor, &mut path);
     let (_, rest) = split_staging_path(&path)?.1.split_before(b'/');
     let (name, rest) = rest.strip_prefix(b"/")?.split_before(b'/');
@@ -88,9 +89,9 @@ fn read_counter(descriptor: c_int) -> Option<libc::statx> {
 #[inline(never)]
 fn send_write_report(descriptor: c_int, fields: [u64; 6]) {
     let _call = ForwardedCall::begin();
-    let mut path = PathBuffer::new();
+    let mut path = allocate_path();
     kernel::read_descriptor_path(descriptor, &mut path);
-    Packet::<{ PATH_MAX + 80 }>::new().send_report(Operation::ReportWrite, Some(&path), &fields);
+    Message::new().send_report(Operation::ReportWrite, Some(&path), &fields);
 }
 
 #[inline(never)]
