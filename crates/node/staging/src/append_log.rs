@@ -18,7 +18,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::{self, File};
 use std::hash::Hasher;
-use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
@@ -166,7 +166,7 @@ impl AppendLogs {
         if !self.logs.contains_key(path) || !log_path.exists() {
             let earlier = self.summarize_logs(path);
             fs::create_dir_all(start.directory)?;
-            let mut file = File::create(&log_path)?;
+            let file = File::create(&log_path)?;
             if !start.is_read_by_verify {
                 self.rollback_logs.insert((start.epoch, log_path.clone()));
             }

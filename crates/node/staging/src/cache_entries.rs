@@ -11,7 +11,7 @@
 //! A file to which both the job and another process have only appended loses just the job's appends.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
