@@ -3,9 +3,10 @@
 use core::ffi::{CStr, c_int};
 
 use libc::{O_ACCMODE, O_NONBLOCK, O_RDONLY, SEEK_CUR, SEEK_SET};
-use respare_interpose::{ByteString, Errno, PathBuffer, SavedErrno, parse_number};
+use respare_interpose::{ByteString, Errno, SavedErrno, parse_number};
 
 use crate::agent::{CallKind, Message, resolve_call};
+use crate::buffers::allocate_path;
 use crate::call_state::ForwardedCall;
 use crate::environment::has_agent;
 use crate::file_locks::replace_locked_descriptor;
@@ -84,7 +85,7 @@ pub(crate) fn track_duplicate(descriptor: c_int, duplicate: c_int) -> c_int {
 
 #[inline(never)]
 fn report_file_close(descriptor: c_int, is_writable: bool) {
-    let mut path = PathBuffer::new();
+    let mut path = allocate_path();
     kernel::read_descriptor_path(descriptor, &mut path);
     // The writers of working copies, and the readers of other files. A publisher moves the files
     // that it removes to temporary paths in the staging directory.
@@ -124,7 +125,7 @@ pub(crate) fn report_close(descriptor: c_int) -> bool {
 pub(crate) fn close_file(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_int {
     #[inline(never)]
     fn close_writable_file(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_int {
-        let mut path = PathBuffer::new();
+        let mut path = allocate_path();
         kernel::read_descriptor_path(descriptor, &mut path);
         let result = close();
         if result != 0 {

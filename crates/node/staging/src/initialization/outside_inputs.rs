@@ -168,6 +168,7 @@ impl InitialRecord {
             let path = self.root.join(generate_unique_name("outside-copy"));
             let result = File::create_new(&path).and_then(|mut file| {
                 file.write_all(content)?;
+                respare_publisher::nfs::flush_writes(&file)?;
                 input.first_version.attributes.apply(&file)
             });
             result.context("write", &path)?;

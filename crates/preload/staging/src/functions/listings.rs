@@ -4,11 +4,12 @@
 use core::ffi::{c_int, c_long};
 
 use libc::{DIR, O_RDONLY};
-use respare_interpose::{PathBuffer, SavedErrno, interpose};
+use respare_interpose::{SavedErrno, interpose};
 
 use super::stage_call;
 use crate::agent::CallKind::{Inspect, Open};
 use crate::agent::{Message, Outcome, forward_call};
+use crate::buffers::allocate_path;
 use crate::call_state::ForwardedCall;
 use crate::descriptors::move_descriptor;
 use crate::identity::{keep_identity, stat_link, stat_target};
@@ -25,7 +26,7 @@ fn update_listing(descriptor: c_int) {
         == Ok(Outcome::Proceed)
         && let Some(path) = message.get_path().filter(|path| path.to_bytes().starts_with(b"/"))
     {
-        let mut own_path = PathBuffer::new();
+        let mut own_path = allocate_path();
         kernel::read_descriptor_path(descriptor, &mut own_path);
         if path != own_path.as_c_str() && move_descriptor(descriptor, path, O_RDONLY).is_ok() {
             keep_identity(descriptor, Some(message.identity.id));
