@@ -22,11 +22,13 @@ points. No destructor runs, so call_state.rs keeps CALL_COUNT above 0 for good.
 
 ## Fix
 
-Open. The finder proposes: disable cancellation during the exchange, and keep the count per thread or release it in a
-cleanup handler. enter_open is cancellable inside a ForwardedCall too. siglongjmp from a SIGALRM handler out of the open
-of a FIFO has the same effect (seen once: status 2 with that message), and by the code also leaves staged_call_depth
-set.
+The exchange with the agent disables cancellation, and a cleanup handler ends the call if the program's `open` is cancelled or
+left by `siglongjmp`; see [preload-design.md](preload-design.md).
+
+## Cost
+
+Four calls of glibc per staged call, none of them a system call, by count.
 
 ## Test
 
-Case `cancelled-thread-prevents-epochs`, which is expected to fail.
+The case `cancelled-thread-prevents-epochs`. `abandoned-open-prevents-epochs` cancels and jumps out of an `open` that blocks.

@@ -11,12 +11,19 @@ ends with "expected two names".
 
 ## Cause
 
-By the symptom, the agent does not check the close of that record.
+The record was written with `fs::write`, which ignores the result of the close. The agent then linked an empty record into the
+log of renames.
 
 ## Fix
 
-Open, and not yet attempted.
+`nfs::write_file` and `nfs::close_file` check the close. A search found the same mistake in the agent's other records that are
+not synced: undo entries, append logs, the markers of caches, fingerprints, the identities of originals and unpublished logs.
+They use these functions too.
+
+## Cost
+
+Two more system calls for an undo entry, by count.
 
 ## Test
 
-The case `deferred-error-of-rename-record-ends-job`, which is expected to fail.
+The case `deferred-error-of-rename-record-ends-job`.

@@ -20,9 +20,16 @@ the lower half starts with its defaults.
 
 ## Fix
 
-Open. The finder proposes: Interpose MPI_T_cvar_write and PMPI_T_cvar_write in the preloaded library, as
-MPI_Session_init is, and refuse the call or repeat it in the lower half.
+The preloaded library records a successful `MPI_T_cvar_write`, and a rank's `MPI_Init` then ends the job with status 2 and that
+name, as the manual says. A tool that is no rank is not affected.
+
+Repeating the write in the lower half was rejected. It would override the settings that keep sums reproducible and registration
+caches off, which respare sets in the environment.
+
+## Cost
+
+A program whose write was ignored now stops at its start, and must set the variable in the environment.
 
 ## Test
 
-Case `early-control-variable-write-is-ignored`, which is expected to fail.
+The case `early-control-variable-write-is-ignored`.

@@ -15,8 +15,14 @@ script that ignores the status of `cp` loses the copy.
 
 ## Fix
 
-Open, and not yet attempted.
+`check_status_result` reports an outage error of `fstat` also for an input or a published file. `fstatat` and `statx` with an
+empty path use it too; they reported nothing before. `ESTALE` stays the call's result while the launch directory answers, since
+another host can have removed the file.
+
+## Cost
+
+A rollback for each such error.
 
 ## Test
 
-The case `failed-fstat-of-input-is-not-rolled-back`, which is expected to fail.
+The case `failed-fstat-of-input-is-not-rolled-back`.

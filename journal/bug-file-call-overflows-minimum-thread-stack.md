@@ -21,10 +21,13 @@ locations::needs_agent each add a PathBuffer of 4 KiB (inferred from the sizes).
 
 ## Fix
 
-Open. The finder proposes: switch to call_with_large_stack if the thread's or the alternate stack has little room, or
-use a buffer per thread. A handler on a sigaltstack of 8 KiB has no guard page, so it would overwrite the heap instead
-(not run).
+Paths and messages come from a pool outside the stack; see [preload-design.md](preload-design.md).
+
+## Cost
+
+Two atomic operations per buffer, by count.
 
 ## Test
 
-Case `file-call-overflows-minimum-thread-stack`, which is expected to fail.
+The case `file-call-overflows-minimum-thread-stack`. `file-calls-use-little-stack` measures the stack use of each kind of call,
+and runs more threads than the pool has buffers.

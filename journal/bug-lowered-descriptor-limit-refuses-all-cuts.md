@@ -23,9 +23,13 @@ recorded.
 
 ## Fix
 
-Open. The finder proposes: Keep the real soft limit at 1024 or above and virtualize the program's, or keep the record
-when the replacement fails.
+A placeholder keeps its record if its replacement fails, and the descriptor stays at its low number, which is safe in a process
+that is not about to be restored. The audit's `poll` also stays within the soft limit.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `lowered-descriptor-limit-refuses-all-cuts`, which is expected to fail.
+The case `lowered-descriptor-limit-refuses-all-cuts`.

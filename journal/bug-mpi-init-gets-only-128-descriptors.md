@@ -21,10 +21,13 @@ Frequency on 4d09dfa5: 4 of 4; control (hard limit 4096) 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Move the reserved range down with the limit, or at least explain an `EMFILE` in `MPI_Init`
-with the limit that the job needs. By the code, a soft limit is raised to 2048 only, whatever the hard limit, so 896
-numbers are also lost from any soft limit of 2048 or more.
+The soft limit is 896 higher during `MPI_Init`, and at the hard limit the reserved range grows downwards. See
+[resource-limits-design.md](resource-limits-design.md).
+
+## Cost
+
+Four system calls per start. If the range has grown, the program cannot hold those numbers at a cut.
 
 ## Test
 
-Case `mpi-init-gets-only-128-descriptors`, which is expected to fail.
+The case `mpi-init-gets-only-128-descriptors`. `restore-needs-descriptors-below-reserved-range` adds a kill.

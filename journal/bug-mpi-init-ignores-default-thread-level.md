@@ -22,9 +22,13 @@ and only MPI_Init reads those variables.
 
 ## Fix
 
-Open. The finder proposes: Let the lower half call PMPI_Init and PMPI_Query_thread for MPI_Init, and record the provided
-level for restores.
+For `MPI_Init`, the lower half calls `PMPI_Init` and `PMPI_Query_thread`. The launch record gets the provided level, so a
+restore does not depend on another host's parameter files.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `mpi-init-ignores-default-thread-level`, which is expected to fail.
+The case `mpi-init-ignores-default-thread-level`.

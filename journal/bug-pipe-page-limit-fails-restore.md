@@ -23,9 +23,12 @@ wrapper's pipe was created before MPI's pipes, and a restore creates it after th
 
 ## Fix
 
-Open. The finder proposes: Keep a smaller capacity if the saved content fits, and create the pipes with content before
-`MPI_Init`. `peek_content` (at a cut) and `NamedPipe::restore` make the same call.
+A pipe keeps the size that the kernel gives it, if its content fits. See [resource-limits-design.md](resource-limits-design.md).
+
+## Cost
+
+Beyond the limit, a restored pipe has 8 KiB, like any new one.
 
 ## Test
 
-Case `pipe-page-limit-fails-restore`, which is expected to fail.
+The case `pipe-page-limit-fails-restore`.

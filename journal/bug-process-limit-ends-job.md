@@ -24,10 +24,12 @@ agent. node/staging/src/background.rs:252 starts a thread for each publication t
 
 ## Fix
 
-Open. The finder proposes: Keep these threads from the start, or run the task in place or later, as
-core/shard/src/background.rs does. Check the other calls of `spawn_blocking` and `thread::spawn`.
-agent-descriptor-shortage-ends-job is the same for descriptors.
+Work for which no thread can start runs on a thread that exists. See [resource-limits-design.md](resource-limits-design.md).
+
+## Cost
+
+An agent keeps its idle helper threads, at most one per rank and a few more, and a spare or parity node has one more thread.
 
 ## Test
 
-Case `process-limit-ends-job`, which is expected to fail.
+The case `process-limit-ends-job`.

@@ -24,10 +24,13 @@ channels again at once.
 
 ## Fix
 
-Open. The finder proposes: Return `Blocked` and repeat the send, as `write_messages` (node/supervisor/src/connection.rs)
-does. `Call::reply` (node/staging/src/listener.rs) ignores that error, and `process_tree::send_message` does not repeat
-it; neither was tested.
+After `ETOOMANYREFS` the send counts as blocked, and the rank repeats it every 5 ms while it reads from its peers. The agent's
+replies and the messages of a process tree are repeated for up to 30 s.
+
+## Cost
+
+None below the limit.
 
 ## Test
 
-Case `ring-descriptors-in-flight-end-job`, which is expected to fail.
+The case `ring-descriptors-in-flight-end-job`.

@@ -23,10 +23,15 @@ of 526 descriptors against an estimate of 365.
 
 ## Fix
 
-Open. The finder proposes: Reserve descriptors for a take-over's nodes, or refuse a join that the coordinator has none
-for. `.max(1)` in `divide_host` also accepts a limit that has room for no lane: with 64 workers and a limit of 200 the
-job starts, and fails without any fault. See also agent-descriptor-shortage-ends-job.
+`DescriptorNeed` counts one lane and a take-over. The start refuses a limit without room for that lane, and `--take-over`
+refuses a limit of either launch that is too low, before any node joins. See
+[resource-limits-design.md](resource-limits-design.md).
+
+## Cost
+
+Near the limit a node has fewer lanes. A take-over first asks each node for its limit, and waits for up to 1 s for a silent one.
 
 ## Test
 
-Case `take-over-exhausts-agent-descriptors`, which is expected to fail.
+The case `take-over-exhausts-agent-descriptors`. `take-over-at-lowest-descriptor-limit` runs at the limits that the refusals
+name.

@@ -22,7 +22,26 @@ exports with `nm -D` of glibc 2.28 and 2.34, and replaces the `version` argument
   its result is replaced only if it is the old definition.
 - `LinkMap::find_symbol`, which takes no lock. It resolves no indirect function.
 
+## Small stacks
+
+A staged call held a message of 8 KiB and two paths of 4 KiB on its caller's stack. They now come from 64 static slots with a bit mask, and
+beyond that from `mmap`. The calls of `file-calls-use-little-stack` need less than 3 KiB, glibc's frames included.
+
+| Rejected | Reason |
+|---|---|
+| Switch to another stack | A second signal would overwrite the frames on a `sigaltstack`, and a collector that scans stacks would get a foreign stack pointer. |
+| Enlarge stacks in `pthread_create` | It misses the program's own stacks, coroutines and signal stacks. |
+| A buffer per thread | A signal handler needs another, and static thread storage comes out of the thread's stack. |
+
+`exec` keeps its buffers on the stack, since after `vfork` nobody would return them to the pool.
+
+## Cancellation
+
+The exchange with the agent is no cancellation point. The program's own `open` is one, and neither a cancellation nor a `siglongjmp` runs
+destructors, so the count of active calls stayed above 0 and refused all cuts. `call_with_cleanup` uses `_pthread_cleanup_push`, whose
+handlers glibc runs in both cases. Those of `pthread_cleanup_push` do not run at a `longjmp`.
+
 ## Not done
 
-The stack use of a staged call, and a cancellation inside one; see their cases. The image cases run on glibc 2.36, 2.39 and 2.41.
+The image cases run on glibc 2.36, 2.39 and 2.41.
 With 2.28 and 2.34 only staging is tested, since the agent and the MPI libraries of the test host need a newer one.

@@ -20,16 +20,24 @@ static DISPATCHER: LazyLock<Sender<Task>> = LazyLock::new(|| {
     sender
 });
 
+/// Runs `task` on a new thread with `name`, or returns it if none can start.
+fn try_start_thread(name: &str, task: Task) -> Option<Task> {
+    let task = Arc::new(Mutex::new(Some(task)));
+    let take_task = move || task.lock().expect("taking the task does not panic").take();
+    let take_in_thread = take_task.clone();
+    let run_task = move || take_in_thread().into_iter().for_each(|task| task());
+    Builder::new().name(name.into()).spawn(run_task).err().and_then(|_| take_task())
+}
+
 /// Runs `task` on a new thread, or on this one if none can start.
 fn start_task(task: Task) {
-    let task = Arc::new(Mutex::new(Some(task)));
-    let run_task = move || {
-        let task = task.lock().expect("taking the task does not panic").take();
-        task.into_iter().for_each(|task| task());
-    };
-    if Builder::new().name("respare-task".into()).spawn(run_task.clone()).is_err() {
-        run_task();
-    }
+    try_start_thread("respare-task", task).into_iter().for_each(|task| task());
+}
+
+/// Runs `task` on a new thread with `name`, which has the caller's priority and CPUs. If none can start,
+/// as at `ulimit -u`, it uses [`run_in_background`].
+pub fn run_on_new_thread(name: &str, task: impl FnOnce() + Send + 'static) {
+    try_start_thread(name, Box::new(task)).into_iter().for_each(run_in_background);
 }
 
 /// Starts the dispatcher ahead of its first use. Tasks get the priority of the calling thread.

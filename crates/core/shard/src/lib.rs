@@ -17,7 +17,8 @@ pub use available_memory::{
     read_available_memory_bytes, read_max_buffer_bytes, read_max_mapped_bytes,
 };
 pub use background::{
-    drop_in_background, run_in_background, start_background_dispatcher, wait_for_background_drops,
+    drop_in_background, run_in_background, run_on_new_thread, start_background_dispatcher,
+    wait_for_background_drops,
 };
 pub use holder::{PageHolder, enable_page_sharing};
 pub use live_memory::LiveMemory;

@@ -7,6 +7,7 @@ use respare_net::frame::{read_frame, write_frame};
 use respare_net::{ConnectError, Dialer, Secret, Service};
 use respare_publisher::recent_stdout::{StdoutCursor, StdoutExcerpt, read_recent_stdout};
 use respare_types::{Peer, Rank};
+use rustix::process::{Resource, getrlimit};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,8 @@ pub struct HostDetails {
     pub slurm_job: Option<u32>,
     /// What the agent and its ranks can still allocate.
     pub available_memory_bytes: u64,
+    /// The agent's `RLIMIT_NOFILE`.
+    pub open_file_limit: u64,
 }
 
 async fn send_request<T: DeserializeOwned>(
@@ -56,6 +59,7 @@ fn read_host_details() -> io::Result<HostDetails> {
         addresses: addresses.filter(|address| !address.is_loopback()).collect(),
         slurm_job: std::env::var("SLURM_JOB_ID").ok().and_then(|id| id.parse().ok()),
         available_memory_bytes: respare_shard::read_available_memory_bytes()?,
+        open_file_limit: getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX),
     })
 }
 

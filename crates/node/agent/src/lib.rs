@@ -75,7 +75,9 @@ fn run_incarnations(config: &AgentConfig, listener: &TcpListener) -> io::Result<
     signals::record_signal_senders(config.forwarded_signals)?;
     loop {
         // Dropping the runtime closes every connection of the incarnation.
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = respare_net::runtime::build_with_permanent_threads(
+            tokio::runtime::Builder::new_current_thread().enable_all(),
+        )?;
         let dialer = Dialer::new(config.secret.clone(), config.address);
         let endpoint = Endpoint::new(listener.try_clone()?, dialer);
         let exit = runtime.block_on(run_incarnation(config, endpoint, &mut history));

@@ -6,6 +6,7 @@ mod endpoint;
 pub mod exchange;
 pub mod frame;
 mod handshake;
+pub mod runtime;
 
 use respare_types::{Generation, Peer, Rank};
 use serde::{Deserialize, Serialize};

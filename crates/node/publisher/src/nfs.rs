@@ -39,7 +39,7 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 use crate::change_time::ChangeTime;
-use crate::error::{IoContext, IoTolerance, Result};
+use crate::error::{IoTolerance, Result};
 
 /// Bounds the memory of `LISTINGS`.
 const MAX_LISTING_COUNT: usize = 4096;
@@ -169,9 +169,16 @@ pub(crate) fn run_removal(
         return remove();
     }
     let (sender, receiver) = mpsc::channel();
-    let result =
-        thread::Builder::new().name("publisher".into()).spawn(move || drop(sender.send(remove())));
-    result.context("start a thread to remove files in", directory)?;
+    let (work_sender, work_receiver) = mpsc::channel::<Box<dyn FnOnce() -> Result<()> + Send>>();
+    let run = move || drop(work_receiver.recv().map(|remove| sender.send(remove())));
+    if let Err(error) = thread::Builder::new().name("publisher".into()).spawn(run) {
+        tracing::debug!(
+            "cannot start a thread to remove files in {}: {error}",
+            directory.display()
+        );
+        return remove();
+    }
+    work_sender.send(Box::new(remove)).expect("the thread waits for its work");
     receiver.recv_timeout(REMOVAL_TIMEOUT).unwrap_or(Ok(()))
 }
 

@@ -5,8 +5,8 @@ mod stdout_queue;
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -30,6 +30,9 @@ use crate::service::{CommandSender, OutputEvent};
 use crate::workspace::Workspace;
 
 const PUBLICATION_RETRY_DELAY: Duration = Duration::from_secs(2);
+const THREAD_NAME: &str = "publisher";
+
+type EndlessWork = Box<dyn FnOnce() + Send>;
 
 pub struct PublishResult {
     publisher: Box<Publisher>,
@@ -39,8 +42,8 @@ pub struct PublishResult {
 
 pub struct Background {
     directory: OutputDirectory,
-    /// `stdout_queue` takes it at the first record.
-    sink: Option<StdoutSink>,
+    /// `stdout_queue` takes it and its thread at the first record.
+    sink: Option<(StdoutSink, std::io::Result<mpsc::Sender<EndlessWork>>)>,
     stdout_queue: Option<StdoutQueue>,
     sender: CommandSender,
     /// `None` before the first record, and while the thread has it.
@@ -65,7 +68,7 @@ impl Background {
     ) -> Self {
         Self {
             directory,
-            sink,
+            sink: sink.map(|sink| (sink, reserve_thread(sender.clone()))),
             stdout_queue: None,
             sender,
             publisher: None,
@@ -96,9 +99,11 @@ impl Background {
     }
 
     fn get_stdout_queue(&mut self) -> Result<Option<StdoutQueue>> {
-        if let Some((queue, forward_entries)) = self.sink.take().map(StdoutQueue::new) {
+        if let Some((sink, thread)) = self.sink.take() {
+            let (queue, forward_entries) = StdoutQueue::new(sink);
+            let thread = thread.map_err(report_forwarding_error)?;
+            thread.send(Box::new(forward_entries)).expect("the thread waits for its work");
             self.stdout_queue = Some(queue);
-            spawn_thread(&self.sender, |_| forward_entries())?;
         }
         Ok(self.stdout_queue.clone())
     }
@@ -151,7 +156,8 @@ impl Background {
                 Ok(Arc::new(record))
             });
             sender.send(Command::FinishPublishing(PublishResult { publisher, epoch, record }));
-        })
+        });
+        Ok(())
     }
 
     /// Returns the requested epochs that are now published.
@@ -212,7 +218,8 @@ impl Background {
             for (path, _) in outdated_files {
                 remove_prepared_stdout(&directory, path);
             }
-        })
+        });
+        Ok(())
     }
 
     /// Frees disk space; whatever remains is removed at the job's end.
@@ -221,7 +228,7 @@ impl Background {
             return;
         }
         let directory = self.directory.clone();
-        let _ = spawn_thread(&self.sender, move |_| {
+        spawn_thread(&self.sender, move |_| {
             let stagings =
                 directory.list_remote_stagings().into_iter().flatten().chain([directory.staging]);
             let generations = stagings.map(|staging| list_generations(&staging));
@@ -244,17 +251,20 @@ fn report_forwarding_error(error: std::io::Error) -> OutputError {
     OutputError::Other(format!("cannot forward stdout: {error}"))
 }
 
-fn spawn_thread(
-    sender: &CommandSender,
-    work: impl FnOnce(&CommandSender) + Send + 'static,
-) -> Result<()> {
+fn run_reporting_panic(sender: &CommandSender, work: impl FnOnce(&CommandSender)) {
+    if catch_unwind(AssertUnwindSafe(|| work(sender))).is_err() {
+        sender.send(Command::ReportPanic);
+    }
+}
+
+fn spawn_thread(sender: &CommandSender, work: impl FnOnce(&CommandSender) + Send + 'static) {
     let sender = sender.clone();
-    let result = thread::Builder::new().name("publisher".into()).spawn(move || {
-        if catch_unwind(AssertUnwindSafe(|| work(&sender))).is_err() {
-            sender.send(Command::ReportPanic);
-        }
-    });
-    result.map(drop).map_err(|error| {
-        OutputError::Other(format!("cannot start a thread to publish output: {error}"))
-    })
+    respare_shard::run_on_new_thread(THREAD_NAME, move || run_reporting_panic(&sender, work));
+}
+
+/// Starts a thread that waits for work without an end, which no other thread could take at `ulimit -u`.
+fn reserve_thread(sender: CommandSender) -> std::io::Result<mpsc::Sender<EndlessWork>> {
+    let (work_sender, receiver) = mpsc::channel::<EndlessWork>();
+    let run = move || receiver.recv().map(|work| run_reporting_panic(&sender, |_| work()));
+    thread::Builder::new().name(THREAD_NAME.into()).spawn(run).map(|_| work_sender)
 }

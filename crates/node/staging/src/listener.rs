@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use respare_output_client::protocol::{MAX_MESSAGE_BYTES, Operation, Reply, Request};
 use respare_publisher::error::{IoContext, Result};
 use respare_publisher::record::encode;
+use respare_rank_ipc::process_tree::repeat_at_reference_limit;
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 use rustix::net::{
@@ -125,11 +126,9 @@ impl Call {
             ancillary.push(SendAncillaryMessage::ScmRights(&descriptors));
         }
         let message = encode(reply);
-        let _ = net::sendmsg(
-            &self.connection,
-            &[IoSlice::new(&message)],
-            &mut ancillary,
-            SendFlags::NOSIGNAL,
-        );
+        let slices = [IoSlice::new(&message)];
+        let _ = repeat_at_reference_limit(|| {
+            Ok(net::sendmsg(&self.connection, &slices, &mut ancillary, SendFlags::NOSIGNAL)?)
+        });
     }
 }

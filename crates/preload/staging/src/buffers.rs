@@ -8,7 +8,7 @@ use core::ops::{Deref, DerefMut};
 use core::sync::atomic::AtomicU64;
 use core::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use respare_interpose::{PATH_MAX, PathBuffer, SavedErrno};
+use respare_interpose::{PATH_MAX, PathBuffer, SavedErrno, TextBuffer};
 
 const SLOT_SIZE: usize = 2 * PATH_MAX + 256;
 const SLOT_COUNT: usize = u64::BITS as usize;
@@ -93,9 +93,14 @@ impl<T> Drop for Buffer<T> {
     }
 }
 
-/// Returns an empty path.
+/// Returns an empty string.
+#[inline(always)]
+pub(crate) fn allocate_text<const CAPACITY: usize>() -> Buffer<TextBuffer<CAPACITY>> {
+    // SAFETY: the closure writes a value.
+    unsafe { Buffer::allocate(|text: *mut TextBuffer<CAPACITY>| text.write(TextBuffer::new())) }
+}
+
 #[inline(always)]
 pub(crate) fn allocate_path() -> Buffer<PathBuffer> {
-    // SAFETY: the closure writes a value.
-    unsafe { Buffer::allocate(|path: *mut PathBuffer| path.write(PathBuffer::new())) }
+    allocate_text()
 }

@@ -26,7 +26,9 @@ const SENDER_PROBE_DELAY: Duration = Duration::from_secs(2);
 /// In a mutual exchange, the higher rank waits this long for the lower rank's channel before it
 /// requests one. A single channel halves the connections, and its data carries the TCP ACKs.
 const MUTUAL_REQUEST_DELAY: Duration = Duration::from_millis(100);
-/// The epoll token of the provider. A channel's token is its index, followed by 32 bits of rank.
+/// The epoll token of the provider. A channel's token is its index, followed by 32 bits of rank./// See `Transport::needs_polling`.
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
 const PROVIDER_TOKEN: u64 = u64::MAX;
 
 struct Network {
@@ -276,7 +278,14 @@ impl Engine {
         }
         self.check_interruption()?;
         self.check_liveness()?;
-        self.collect_events(timeout.unwrap_or(LIVENESS_CHECK_INTERVAL))?;
+        let mut timeout = timeout.unwrap_or(LIVENESS_CHECK_INTERVAL);
+        for send in batch.sends.iter().filter(|send| !send.is_complete) {
+            let channel = self.table.get_peer(send.destination)?.channels.first();
+            if channel.is_some_and(|channel| channel.transport.needs_polling()) {
+                timeout = timeout.min(POLL_INTERVAL);
+            }
+        }
+        self.collect_events(timeout)?;
         self.poll_awaited_peers(batch)
     }
 

@@ -2,13 +2,15 @@
 //!
 //! A descriptor is the lower half's only if it was recorded when it was created. A restore runs
 //! `MPI_Init` before it knows the application's numbers, so until then the lower half uses
-//! [`RESERVED_NUMBERS`], whose free entries hold placeholders that keep the application out.
+//! [`RESERVED_NUMBERS`], whose free entries hold placeholders that keep the application out. It continues
+//! with the numbers above them, and only at the hard limit with those below.
 
 use std::ffi::CString;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
@@ -33,6 +35,9 @@ const LAUNCHER_PREFIXES: [&str; 9] =
     ["PMI", "MPI", "I_MPI_", "OMPI_", "HYD", "PALS_", "ALPS_", "SLURM_", "FLUX_"];
 const ACCESS_TIMEOUT: Duration = Duration::from_secs(1);
 const PLACEHOLDER_BIT: u64 = 2;
+/// When `MPI_Init` gets one of this many last numbers, [`EXTENSION_STEP`] lower ones become free for it.
+const EXTENSION_THRESHOLD: RawFd = 16;
+const EXTENSION_STEP: usize = 64;
 
 /// For each number 0, or the [`compute_identity`] of the lower half's descriptor. The identity
 /// reveals a descriptor that the application has replaced.
@@ -44,6 +49,12 @@ static IS_SETTLED: AtomicBool = AtomicBool::new(false);
 static IS_INITIALIZING: AtomicBool = AtomicBool::new(false);
 /// The highest number that the lower half had before that.
 static HIGHEST_INITIAL_NUMBER: AtomicI32 = AtomicI32::new(0);
+/// The lowest number that has been free for it.
+static LOWEST_INITIAL_NUMBER: AtomicI32 = AtomicI32::new(RESERVED_NUMBERS.start);
+/// The placeholders below that while [`IS_INITIALIZING`], in ascending order.
+static LOW_PLACEHOLDERS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
+/// The soft limit of open files while [`IS_INITIALIZING`].
+static INITIAL_LIMIT: AtomicI32 = AtomicI32::new(RawFd::MAX);
 /// The thread that has the [`ExclusiveAccess`], or 0.
 static EXCLUSIVE_THREAD_ID: AtomicI32 = AtomicI32::new(0);
 static ACTIVE_CHANGE_COUNT: AtomicU32 = AtomicU32::new(0);
@@ -164,28 +175,69 @@ fn claim_launcher_descriptors() -> io::Result<()> {
     Ok(())
 }
 
+/// Closes up to `count` of the highest [`LOW_PLACEHOLDERS`], and returns the lowest number among them.
+fn release_low_placeholders(count: usize) -> Option<RawFd> {
+    let mut numbers = LOW_PLACEHOLDERS.lock().expect("a panic aborts the process");
+    let first_index = numbers.len().saturating_sub(count);
+    numbers.drain(first_index..).inspect(|&number| close_descriptor(number)).min()
+}
+
+/// Returns the result of `call`, during which the soft limit of open files makes up for the low placeholders.
+fn call_with_raised_limit<R>(call: impl FnOnce() -> R) -> io::Result<R> {
+    let limit = getrlimit(Resource::Nofile);
+    let raise =
+        |count: u64| (count + RESERVED_NUMBERS.start as u64).min(limit.maximum.unwrap_or(u64::MAX));
+    let raised_limit = Rlimit { current: limit.current.map(raise), ..limit };
+    setrlimit(Resource::Nofile, raised_limit)?;
+    let count = raised_limit.current.and_then(|count| count.try_into().ok());
+    INITIAL_LIMIT.store(count.unwrap_or(RawFd::MAX), SeqCst);
+    let result = call();
+    // MPI can set a limit of its own.
+    if getrlimit(Resource::Nofile) == raised_limit {
+        setrlimit(Resource::Nofile, limit)?;
+    }
+    Ok(result)
+}
+
 pub fn run_in_reserved_range<R>(initialize: impl FnOnce() -> R) -> io::Result<R> {
     IS_INITIALIZING.store(true, SeqCst);
-    let low_placeholders = fill_range(0..RESERVED_NUMBERS.start)?;
+    let low_placeholders = fill_range(0..RESERVED_NUMBERS.start)?.into_iter();
+    let mut low_numbers = Vec::from_iter(low_placeholders.map(IntoRawFd::into_raw_fd));
+    low_numbers.sort_unstable();
     list_placeholders().for_each(close_descriptor);
-    let earlier_numbers = list_descriptor_numbers(RESERVED_NUMBERS)?;
-    let result = initialize();
+    let mut earlier_numbers = list_descriptor_numbers(RESERVED_NUMBERS)?;
+    earlier_numbers.retain(|number| low_numbers.binary_search(number).is_err());
+    *LOW_PLACEHOLDERS.lock().expect("a panic aborts the process") = low_numbers;
+    let result = call_with_raised_limit(initialize)?;
     let _access = ExclusiveAccess::acquire_unsettled().map_err(io::Error::other)?;
+    release_low_placeholders(usize::MAX);
     for number in list_descriptor_numbers(RESERVED_NUMBERS)? {
         if earlier_numbers.binary_search(&number).is_err() {
             record_lower_descriptor(number);
             HIGHEST_INITIAL_NUMBER.fetch_max(number, Relaxed);
         }
     }
-    drop(low_placeholders);
     reserve_numbers(RESERVED_NUMBERS)?;
     IS_INITIALIZING.store(false, SeqCst);
     Ok(result)
 }
 
+/// Returns the lowest number that the lower half of a new process can take before its restore. Another node needs
+/// about as many below [`RESERVED_NUMBERS`]; the margin is that count again, or half of the remaining numbers.
+fn get_first_unavailable_number() -> RawFd {
+    let lowest_number = LOWEST_INITIAL_NUMBER.load(SeqCst);
+    lowest_number - (RESERVED_NUMBERS.start - lowest_number).min(lowest_number / 2)
+}
+
 /// Records the new descriptor `number` as the lower half's, and returns the number that it has then.
 pub fn claim_number(number: RawFd) -> RawFd {
-    let must_move = !IS_SETTLED.load(SeqCst) && number < RESERVED_NUMBERS.start;
+    if IS_INITIALIZING.load(SeqCst)
+        && number >= INITIAL_LIMIT.load(SeqCst) - EXTENSION_THRESHOLD
+        && let Some(lowest_number) = release_low_placeholders(EXTENSION_STEP)
+    {
+        LOWEST_INITIAL_NUMBER.fetch_min(lowest_number, SeqCst);
+    }
+    let must_move = !IS_SETTLED.load(SeqCst) && number < LOWEST_INITIAL_NUMBER.load(SeqCst);
     let number = if must_move { move_to_reserved_range(number).unwrap_or(number) } else { number };
     // MPI can pass a descriptor to a daemon during its initialization, whose end sets the flags.
     match IS_INITIALIZING.load(SeqCst) {
@@ -208,8 +260,13 @@ fn move_to_reserved_range(number: RawFd) -> io::Result<RawFd> {
         IDENTITIES[target as usize].fetch_and(!PLACEHOLDER_BIT, SeqCst) & PLACEHOLDER_BIT != 0
     };
     let target = match list_placeholders().find(take_placeholder) {
-        Some(target) => install_descriptor(source, target, DupFlags::CLOEXEC).map(|()| target)?,
-        None => duplicate_descriptor(source, RESERVED_NUMBERS.start)?.into_raw_fd(),
+        // It fails if the application has lowered its limit of open files.
+        Some(target) => install_descriptor(source, target, DupFlags::CLOEXEC)
+            .inspect_err(|_| record_descriptor(target, PLACEHOLDER_BIT))
+            .map(|()| target)?,
+        None => duplicate_descriptor(source, LOWEST_INITIAL_NUMBER.load(SeqCst))
+            .or_else(|_| duplicate_descriptor(source, get_first_unavailable_number()))?
+            .into_raw_fd(),
     };
     close_descriptor(number);
     Ok(target)
@@ -259,7 +316,11 @@ impl ExclusiveAccess {
         let create_request =
             |number| PollFd::from_borrowed_fd(borrow_descriptor(number), PollFlags::empty());
         let mut requests: Vec<_> = RESERVED_NUMBERS.map(create_request).collect();
-        rustix::event::poll(&mut requests, Some(&Timespec::default()))?;
+        // It takes at most as many requests as the soft limit, which the application can lower.
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        for chunk in requests.chunks_mut(limit.max(1) as usize) {
+            rustix::event::poll(chunk, Some(&Timespec::default()))?;
+        }
         let candidates = RESERVED_NUMBERS.zip(&requests).filter(|(number, request)| {
             get_identity(*number) & PLACEHOLDER_BIT == 0 || request.revents() != PollFlags::NVAL
         });
@@ -277,7 +338,7 @@ impl ExclusiveAccess {
         let highest_number = HIGHEST_INITIAL_NUMBER.load(Relaxed);
         // Another node needs about as many; the margin is that count again.
         let end = RESERVED_NUMBERS.start + 2 * (highest_number - RESERVED_NUMBERS.start);
-        RESERVED_NUMBERS.start..end.max(RESERVED_NUMBERS.end)
+        get_first_unavailable_number()..end.max(RESERVED_NUMBERS.end)
     }
 }
 

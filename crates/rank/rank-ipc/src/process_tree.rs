@@ -170,7 +170,24 @@ pub fn send_message(
     message: &impl Serialize,
     descriptor: Option<BorrowedFd<'_>>,
 ) -> io::Result<()> {
-    FrameWriter::with_descriptors(message, Vec::from_iter(descriptor)).write_message(socket)
+    let mut frame = FrameWriter::with_descriptors(message, Vec::from_iter(descriptor));
+    repeat_at_reference_limit(|| frame.write_message(&socket))
+}
+
+/// Repeats `send`, which passes descriptors, while the user's processes have more of them in flight than
+/// this one's `RLIMIT_NOFILE`. Their receivers can wait for the caller, so it gives up after 30 s.
+pub fn repeat_at_reference_limit<T>(mut send: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    const RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(5);
+    const MAX_RETRY_COUNT: u32 = 6000;
+    for _ in 0..MAX_RETRY_COUNT {
+        match send() {
+            Err(error) if error.raw_os_error() == Some(libc::ETOOMANYREFS) => {
+                std::thread::sleep(RETRY_DELAY)
+            }
+            result => return result,
+        }
+    }
+    send()
 }
 
 /// Receives an empty message without its descriptor, which therefore is never closed in this process.

@@ -26,6 +26,8 @@ const AGENT_DESCRIPTOR_COUNT: u64 = 80;
 const RANK_DESCRIPTOR_COUNT: u64 = 8;
 /// Those of a lane's runtime. It also has a connection to and from each member of the stripe.
 const LANE_DESCRIPTOR_COUNT: u64 = 4;
+/// The measured ones that a take-over adds at the coordinator, for each node that joins.
+const JOINING_NODE_DESCRIPTOR_COUNT: u64 = 3;
 
 /// What runs on this host.
 pub struct HostLoad {
@@ -45,8 +47,8 @@ pub fn raise_descriptor_limit() -> std::io::Result<Rlimit> {
 /// Returns one node's share, and raises this process's limit on open files as far as it goes.
 pub fn divide_host(options: &JobOptions, load: &HostLoad) -> anyhow::Result<HostResources> {
     let limit = raise_descriptor_limit()?;
-    let max_lane_count =
-        count_possible_lanes(&options.get_layout(), limit.maximum.unwrap_or(u64::MAX))?;
+    let max_lane_count = DescriptorNeed::compute(&options.get_layout())
+        .count_possible_lanes(limit.maximum.unwrap_or(u64::MAX))?;
 
     let available_bytes =
         respare_shard::read_available_memory_bytes().context("cannot read the available memory")?;
@@ -63,7 +65,7 @@ pub fn divide_host(options: &JobOptions, load: &HostLoad) -> anyhow::Result<Host
     let usable_bytes = (available_bytes - overhead_bytes) as f64 * (1.0 - MEMORY_RESERVE_FRACTION);
     let cpu_count = std::thread::available_parallelism()?.get();
     let cpu_share = cpu_count as f64 / f64::from(load.member_count);
-    let lane_count = choose_lane_count(cpu_count, load).min(max_lane_count).max(1);
+    let lane_count = choose_lane_count(cpu_count, load).clamp(1, max_lane_count);
     let choose_thread_count = |default| options.transfer_threads.map_or(default, usize::from);
     Ok(HostResources {
         memory_budget_bytes: options.node_memory.unwrap_or((usable_bytes / share_count) as u64),
@@ -99,19 +101,60 @@ fn choose_lane_count(cpu_count: usize, load: &HostLoad) -> usize {
     }
 }
 
-/// Returns how many lanes of the data plane fit within `hard_limit` open files. An agent that cannot
-/// open a connection resembles a node that keeps failing, and reports nothing.
-fn count_possible_lanes(layout: &Layout, hard_limit: u64) -> anyhow::Result<usize> {
-    // The coordinator has a connection to every node.
-    let required_count = AGENT_DESCRIPTOR_COUNT
-        + RANK_DESCRIPTOR_COUNT * u64::from(layout.ranks_per_node.min(layout.rank_count))
-        + u64::from(layout.get_member_count() + layout.spare_count);
-    ensure!(
-        hard_limit >= required_count,
-        "Too many open files: an agent of this job needs at least {required_count}, and the hard limit is {hard_limit}; raise `ulimit -Hn`"
-    );
-    let stripe_size = layout.get_stripe_workers(0).len() as u64 + u64::from(layout.parity_count);
-    Ok(((hard_limit - required_count) / (2 * stripe_size + LANE_DESCRIPTOR_COUNT)) as usize)
+/// The open files that an agent needs. One that cannot open a connection resembles a node that keeps failing.
+pub struct DescriptorNeed {
+    /// With one lane of the data plane.
+    job_count: u64,
+    take_over_count: u64,
+    count_per_lane: u64,
+}
+
+impl DescriptorNeed {
+    pub fn compute(layout: &Layout) -> Self {
+        let stripe_size =
+            layout.get_stripe_workers(0).len() as u64 + u64::from(layout.parity_count);
+        let count_per_lane = 2 * stripe_size + LANE_DESCRIPTOR_COUNT;
+        // The coordinator has a connection to every node.
+        let node_count = u64::from(layout.get_member_count() + layout.spare_count);
+        let job_count = AGENT_DESCRIPTOR_COUNT
+            + RANK_DESCRIPTOR_COUNT * u64::from(layout.ranks_per_node.min(layout.rank_count))
+            + node_count
+            + count_per_lane;
+        Self {
+            job_count,
+            take_over_count: job_count + JOINING_NODE_DESCRIPTOR_COUNT * node_count,
+            count_per_lane,
+        }
+    }
+
+    /// Returns how many lanes fit within `hard_limit` open files. They leave room for a take-over, if one fits at all.
+    fn count_possible_lanes(&self, hard_limit: u64) -> anyhow::Result<usize> {
+        let required_count = self.job_count;
+        ensure!(
+            hard_limit >= required_count,
+            "Too many open files: an agent of this job needs at least {required_count}, and the hard limit is {hard_limit}; raise `ulimit -Hn`"
+        );
+        let free_count =
+            hard_limit.checked_sub(self.take_over_count).unwrap_or(hard_limit - required_count);
+        Ok(1 + (free_count / self.count_per_lane) as usize)
+    }
+
+    /// `hard_limit` is that of `owner`, the agents of one of the two launches.
+    pub fn check_take_over(&self, hard_limit: u64, owner: &str) -> anyhow::Result<()> {
+        let required_count = self.take_over_count;
+        ensure!(
+            hard_limit >= required_count,
+            "Too many open files: an agent needs at least {required_count} during --take-over, and the hard limit of {owner} is {hard_limit}; \
+             raise `ulimit -Hn` for both commands"
+        );
+        Ok(())
+    }
+}
+
+/// Fails if this host's agents have too few open files to take over a job with `layout`.
+pub fn check_take_over_limit(layout: &Layout) -> anyhow::Result<()> {
+    let hard_limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+    DescriptorNeed::compute(layout).check_take_over(hard_limit, "this command")
 }
 
 pub fn get_host_name() -> String {

@@ -80,6 +80,11 @@ impl Transport {
         }
     }
 
+    /// Returns whether a write is blocked for a reason whose end causes no epoll event.
+    pub fn needs_polling(&self) -> bool {
+        matches!(self, Self::SharedMemory(transport) if transport.has_unsent_ring())
+    }
+
     /// Arranges an epoll event for free space. The caller must write once more before it sleeps.
     pub fn request_space_wakeup(&self) {
         if let Self::SharedMemory(transport) = self {

@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
 use rustix::io::Errno;
@@ -24,6 +24,8 @@ pub(crate) struct SharedMemoryTransport {
     pub is_readable: bool,
     /// Created by the first send.
     writer: Option<RingWriter>,
+    /// The file of `writer`, until the socket has taken it.
+    unsent_file: Option<OwnedFd>,
     /// The offset of the next fragment in the message that is being written.
     outgoing_offset: usize,
     reader: Option<RingReader>,
@@ -37,6 +39,7 @@ impl SharedMemoryTransport {
             socket,
             is_readable: true,
             writer: None,
+            unsent_file: None,
             outgoing_offset: 0,
             reader: None,
             is_closed: false,
@@ -46,8 +49,21 @@ impl SharedMemoryTransport {
     pub fn write_fragment(&mut self, envelope: &Envelope, message: &[u8]) -> Result<WriteStatus> {
         let writer = match &mut self.writer {
             Some(writer) => writer,
-            None => self.writer.insert(create_ring(&self.socket)?),
+            None => {
+                let (writer, file) = RingWriter::create()
+                    .map_err(describe_system_error("create a shared-memory ring"))?;
+                self.unsent_file = Some(file.into());
+                self.writer.insert(writer)
+            }
         };
+        if let Some(file) = &self.unsent_file {
+            match send_file(&self.socket, file) {
+                // The descriptors in flight of all processes of a user count against this one's limit.
+                Err(Errno::TOOMANYREFS) => return Ok(WriteStatus::Blocked),
+                result => result?,
+            };
+            self.unsent_file = None;
+        }
         let end = message.len().min(self.outgoing_offset + MAX_PAYLOAD_BYTES);
         if !writer.try_write(envelope, &message[self.outgoing_offset..end]) {
             return Ok(WriteStatus::Blocked);
@@ -108,6 +124,10 @@ impl SharedMemoryTransport {
         Ok(())
     }
 
+    pub fn has_unsent_ring(&self) -> bool {
+        self.unsent_file.is_some()
+    }
+
     pub fn request_data_wakeup(&self) {
         if let Some(reader) = &self.reader {
             reader.request_wakeup();
@@ -115,7 +135,7 @@ impl SharedMemoryTransport {
     }
 
     pub fn request_space_wakeup(&self) {
-        if let Some(writer) = &self.writer {
+        if let Some(writer) = self.writer.as_ref().filter(|_| !self.has_unsent_ring()) {
             writer.request_wakeup();
             // The peer may be asleep in a wait for another rank; it drains all rings when it wakes.
             wake_peer(&self.socket);
@@ -123,15 +143,12 @@ impl SharedMemoryTransport {
     }
 }
 
-fn create_ring(socket: &UnixStream) -> Result<RingWriter> {
-    let (writer, file) =
-        RingWriter::create().map_err(describe_system_error("create a shared-memory ring"))?;
+fn send_file(socket: &UnixStream, file: &OwnedFd) -> rustix::io::Result<usize> {
     let files = [file.as_fd()];
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
     let mut control = SendAncillaryBuffer::new(&mut space);
     control.push(SendAncillaryMessage::ScmRights(&files));
-    sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SEND_FLAGS)?;
-    Ok(writer)
+    sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SEND_FLAGS)
 }
 
 fn wake_peer(socket: &UnixStream) {

@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, OwnedFd};
 
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::{FileType, OFlags};
+use rustix::io::Errno;
 use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size};
 use serde::{Deserialize, Serialize};
 
@@ -27,11 +28,29 @@ pub fn poll_events(descriptor: impl AsFd, events: PollFlags) -> io::Result<PollF
     Ok(requests[0].revents())
 }
 
-fn create_pipe(capacity_bytes: usize) -> io::Result<(OwnedFd, OwnedFd)> {
-    let (reader, writer) = rustix::pipe::pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
-    if fcntl_getpipe_size(&writer)? != capacity_bytes {
-        fcntl_setpipe_size(&writer, capacity_bytes)?;
+/// Gives the empty `pipe` the size `capacity_bytes`. Once the user's pipes exceed `fs.pipe-user-pages-soft`, the kernel
+/// makes new ones small and enlarges none. The pipe then keeps its size, if `content_bytes` fit.
+fn resize_pipe(pipe: impl AsFd, capacity_bytes: usize, content_bytes: usize) -> io::Result<()> {
+    let current_bytes = fcntl_getpipe_size(&pipe)?;
+    if current_bytes == capacity_bytes {
+        return Ok(());
     }
+    match fcntl_setpipe_size(&pipe, capacity_bytes) {
+        Err(Errno::PERM) if content_bytes <= current_bytes => Ok(()),
+        Err(Errno::PERM) => Err(describe_size_limit(content_bytes)),
+        result => Ok(result.map(drop)?),
+    }
+}
+
+fn describe_size_limit(content_bytes: usize) -> io::Error {
+    io::Error::other(format!(
+        "fs.pipe-user-pages-soft or fs.pipe-max-size allows no new pipe for {content_bytes} unread bytes"
+    ))
+}
+
+fn create_pipe(capacity_bytes: usize, content_bytes: usize) -> io::Result<(OwnedFd, OwnedFd)> {
+    let (reader, writer) = rustix::pipe::pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
+    resize_pipe(&writer, capacity_bytes, content_bytes)?;
     Ok((reader, writer))
 }
 
@@ -39,8 +58,12 @@ fn create_pipe(capacity_bytes: usize) -> io::Result<(OwnedFd, OwnedFd)> {
 fn peek_content(source: impl AsFd, capacity_bytes: usize) -> io::Result<Vec<u8>> {
     let mut content = vec![0; rustix::io::ioctl_fionread(&source)? as usize];
     if !content.is_empty() {
-        let (reader, writer) = create_pipe(capacity_bytes)?;
-        rustix::pipe::tee(source, &writer, content.len(), SpliceFlags::NONBLOCK)?;
+        let (reader, writer) = create_pipe(capacity_bytes, content.len())?;
+        // The bytes can occupy more pages than a smaller pipe has.
+        if rustix::pipe::tee(source, &writer, content.len(), SpliceFlags::NONBLOCK)? < content.len()
+        {
+            return Err(describe_size_limit(content.len()));
+        }
         File::from(reader).read_exact(&mut content)?;
     }
     Ok(content)
@@ -65,7 +88,7 @@ impl Pipe {
     }
 
     pub fn restore(&self, descriptions: &[Description]) -> io::Result<()> {
-        let (_reader, writer) = create_pipe(self.capacity_bytes)?;
+        let (_reader, writer) = create_pipe(self.capacity_bytes, self.content.len())?;
         self.install(writer, descriptions)
     }
 
@@ -147,7 +170,7 @@ impl NamedPipe {
         };
         // A paused process of the previous generation keeps the bytes in the pipe.
         while rustix::io::read(&both_ends, &mut [0; 4096]).is_ok() {}
-        fcntl_setpipe_size(&both_ends, pipe.capacity_bytes)?;
+        resize_pipe(&both_ends, pipe.capacity_bytes, pipe.content.len())?;
         pipe.install(both_ends, descriptions)
     }
 }

@@ -23,7 +23,7 @@ use respare_types::LaunchId;
 
 use crate::binding::{RankBindings, adopt_allocated_cpus};
 use crate::events::EventWriter;
-use crate::host::{HostLoad, divide_host, get_host_name};
+use crate::host::{HostLoad, check_take_over_limit, divide_host, get_host_name};
 use crate::link::LauncherLink;
 use crate::options::NodeSettings;
 use crate::stdin::{Scope, Spool};
@@ -74,6 +74,9 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         arguments.node.listen.interface.as_deref().map(|name| name.trim().into());
     let owns_cpus = step.as_ref().map(|step| adopt_allocated_cpus(step.cpu_count)).transpose()?;
     let load = HostLoad { rank_count: layout.ranks_per_node, member_count: 1, spare_count: 0 };
+    if take_over.is_some() {
+        check_take_over_limit(&layout)?;
+    }
     let resources = divide_host(options, &load)?;
     if resources.is_oversubscribed && step.as_ref().is_some_and(SlurmStep::is_first_task) {
         print_warning(

@@ -27,7 +27,7 @@ use super::stderr_writers::{StderrWriter, find_stderr_thread};
 use super::take_over::TakeOver;
 use crate::agent::NodeOptions;
 use crate::events::EventWriter;
-use crate::host::{HostLoad, divide_host};
+use crate::host::{HostLoad, check_take_over_limit, divide_host};
 use crate::options::NodeSettings;
 use crate::program::Program;
 use crate::stdin::{Scope, Spool};
@@ -74,6 +74,9 @@ impl<'a> Launcher<'a> {
             member_count: layout.get_member_count(),
             spare_count,
         };
+        if take_over.is_some() {
+            check_take_over_limit(&layout)?;
+        }
         let resources = divide_host(&arguments.job, &load)?;
         let temporary_directory = arguments.job.create_ram_directory()?;
         let ram_directory = temporary_directory.path().to_owned();

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use respare_agent::addresses::read_addresses;
 use respare_agent::admin::AdminRequest;
-use respare_protocol::JobState;
 use respare_protocol::state::Phase;
 use respare_publisher::liveness::has_live_agents;
 use respare_slurm::orphans::cancel_own_job;
@@ -19,8 +18,9 @@ use respare_types::{JobId, LaunchId};
 use super::batch_script::LauncherLock;
 use super::stdout_journal::JournalFiles;
 use crate::console::print_diagnostic;
+use crate::host::DescriptorNeed;
 use crate::job_directory::{list_unfinished_jobs, select_only_job};
-use crate::monitor::JobLocation;
+use crate::monitor::{JobLocation, JobView};
 use crate::options::JobOptions;
 use crate::secret::{get_secret_path, read_secret, write_private_file};
 use crate::take_over::read_launch_index;
@@ -30,6 +30,8 @@ pub const HANDED_OVER_STATUS: u8 = 75;
 /// `EX_UNAVAILABLE`.
 const NO_JOB_STATUS: u8 = 69;
 const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
+/// A silent node delays the take-over by this long.
+const HOST_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 pub const RECORD_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The job that this command takes over.
@@ -54,7 +56,13 @@ impl TakeOver {
             options.mpi_launcher.as_deref().and_then(respare_slurm::launcher::strip_srun).is_none(),
             "--take-over is not possible with --mpi-launcher srun, since a step cannot span jobs"
         );
-        let Some((directory, state)) = wait_for_running_job(options)? else { return Ok(None) };
+        let Some((directory, view)) = wait_for_running_job(options)? else { return Ok(None) };
+        let state = &view.state;
+        let hosts = view.fetch_hosts(HOST_REQUEST_TIMEOUT)?;
+        if let Some(limit) = hosts.values().map(|host| host.open_file_limit).min() {
+            DescriptorNeed::compute(&state.config.layout)
+                .check_take_over(limit, "the running job")?;
+        }
         write_private_file(&get_request_path(&directory, state.job), b"")?;
         let take_over = Self {
             job: state.job,
@@ -69,7 +77,7 @@ impl TakeOver {
 }
 
 /// Waits for a job that starts, ends or is silent, so that `None` means that no job uses the directory.
-fn wait_for_running_job(options: &JobOptions) -> anyhow::Result<Option<(PathBuf, JobState)>> {
+fn wait_for_running_job(options: &JobOptions) -> anyhow::Result<Option<(PathBuf, JobView)>> {
     let mut answered_at = Instant::now();
     loop {
         let mut answers = Vec::new();
@@ -83,13 +91,13 @@ fn wait_for_running_job(options: &JobOptions) -> anyhow::Result<Option<(PathBuf,
             return Ok(None);
         }
         let path = select_only_job(&Vec::from_iter(answers.iter().map(|(path, _)| path.clone())))?;
-        match answers.remove(0).1.map(|view| view.state) {
-            Ok(state)
-                if state.phase == Phase::Running
-                    && !state.is_finished()
-                    && !state.has_signal_number(SIGTERM) =>
+        match answers.remove(0).1 {
+            Ok(view)
+                if view.state.phase == Phase::Running
+                    && !view.state.is_finished()
+                    && !view.state.has_signal_number(SIGTERM) =>
             {
-                return Ok(Some((path, state)));
+                return Ok(Some((path, view)));
             }
             Ok(_) => answered_at = Instant::now(),
             Err(_) if answered_at.elapsed() < options.get_start_timeout() => {}
