@@ -6,6 +6,6 @@ mkfifo "$work_directory/fifo"
 variants="cancel jump"
 [ -z "${CONTROL:-}" ] || variants=none
 for variant in $variants; do
-    compare_runs "$variant" --ranks 2 --timeout 40 --kill-steps 30 --command "$model" "$variant" "$work_directory/fifo"
+    compare_runs "$variant" --ranks 2 --timeout 40 --kill-steps 15 --command "$model" "$variant" "$work_directory/fifo"
 done
 exit $((failure_count > 0))

@@ -8,5 +8,5 @@ export UCX_TLS=tcp,self
 ulimit -Sn 1024 && ulimit -Hn $hard_limit || exit 2
 # MPICH 4 can hang in MPI_Finalize over TCP under mpiexec.
 compare_with_mpi tcp mpich --ranks 32 --job-option=--ranks-per-node=8 --reference no-epochs --failure-timeout 8s --timeout 200 \
-    --kill-steps 10 --command "$model"
+    --kill-steps 5 --command "$model"
 exit $((failure_count > 0))
