@@ -20,9 +20,14 @@ the child and is refused, and `choose_remedy` does nothing while `has_stuck_rank
 
 ## Fix
 
-Open. The finder proposes: let `serve_forced_cut` ignore the signal while the rank has a child, and serve a forced cut
-when `system`, `pclose` or `waitpid` returns.
+A rank that has a child ignores a forced cut, and serves it for up to 1 s when it next reaps one, as `system` and `pclose` do.
+So the commands can have any length, and need no gap.
+
+## Cost
+
+A pause of up to 1 s per attempt, if another rank is outside MPI too. A rank whose child never ends and that makes no MPI call
+now gets the general warning of a late cut, which does not name the child.
 
 ## Test
 
-Case `command-loop-prevents-forced-cuts`, which is expected to fail.
+The case `command-loop-prevents-forced-cuts`.

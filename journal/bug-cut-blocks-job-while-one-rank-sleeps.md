@@ -22,10 +22,14 @@ after the negotiation, and `image/src/cut.rs` `take_requested_cut` starts the st
 
 ## Fix
 
-Open. The finder proposes: count the time for which ranks are held or frozen as stall. Better, force the ranks that are
-outside MPI as soon as others are held, which costs milliseconds. With `--checkpoint-interval 5s` and a period of 1.5 s,
-no cut is forced at all, and 32% is lost.
+A rank that rarely calls MPI stays in its call until the cut is agreed, and the time of holds counts as stall. See
+[late-cut-design.md](late-cut-design.md).
+
+## Cost
+
+Such a rank waits for up to 5% of its time without a call, and at most 250 ms, while a cut is requested. In one run of the case
+the other ranks were blocked for 0.3 of 33 s, against 21.7 of 55 s.
 
 ## Test
 
-Case `cut-blocks-job-while-one-rank-sleeps`, which is expected to fail.
+The case `cut-blocks-job-while-one-rank-sleeps`. `interval-ignores-holds-for-slow-ranks` has two such ranks.

@@ -20,9 +20,8 @@ Frequency on 4d09dfa5: 2 of 2 (Open MPI 4, MPICH 4); control 0 of 1.
 
 ## Fix
 
-Open. The finder proposes: save images without MPI in that phase; or warn, and add the state to "No epoch is saved
-while" in docs/mpi.md. The case accepts either. By reading, a wrapper's commands after the program are in the same
-state.
+Open. The job now warns, 30 failure timeouts after an epoch would have been due. A cut there needs an agreement without MPI, and
+an epoch in which some ranks have exited; neither was built.
 
 ## Test
 

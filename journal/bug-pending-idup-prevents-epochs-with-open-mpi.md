@@ -21,10 +21,16 @@ program's own test of that request, or a collective on the parent, empties it.
 
 ## Fix
 
-Open. The finder proposes: after a call in which the library has made progress anyway, read whether the request is
-complete, for example with `MPI_Request_get_status`. On a guarded communicator, complete the duplication directly after
-the guard's barrier.
+A call that serves a cut first records the duplications that the library has completed. It passes each request to `MPI_Testany`
+together with a complete receive from `MPI_PROC_NULL`. Open MPI makes progress there only if no request is complete, so the
+runtime still starts no round of a duplication.
+
+`MPI_Request_get_status`, which the finder proposed, does make progress.
+
+## Cost
+
+Two calls of the library per MPI call, while a cut is requested and a duplication is incomplete.
 
 ## Test
 
-Case `pending-idup-prevents-epochs-with-open-mpi`, which is expected to fail.
+The case `pending-idup-prevents-epochs-with-open-mpi`.

@@ -20,9 +20,7 @@ a rollback creates a guard.
 
 ## Fix
 
-Open. The finder proposes: start a job that may not roll back with all guards set, or roll back if no rank has written
-an unstaged file since the saved epoch. By reading, `--no-stage-relative-paths` and a changed open input have the same
-effect.
+Open. Two designs were rejected on paper; see [late-cut-design.md](late-cut-design.md).
 
 ## Test
 

@@ -33,8 +33,9 @@ pub trait MpiLayer: Sync {
     /// Runs in a checkpoint call while [`is_cut_requested`].
     fn serve_requested_cut(&self);
 
-    /// Runs in a signal handler outside MPI, until the cut is taken or a short time has passed.
-    fn serve_forced_cut(&self) {}
+    /// Runs in a signal handler outside MPI, until the cut is taken or a short time has passed. `is_deferred`
+    /// says that a command has kept the rank from the supervisor's attempt, which can have ended.
+    fn serve_forced_cut(&self, _is_deferred: bool) {}
 
     /// Makes MPI quiescent until [`Self::resume`]. All ranks are in the same checkpoint call.
     fn quiesce(&self);

@@ -7,11 +7,11 @@ use std::arch::asm;
 use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicPtr, AtomicU8};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU8};
 
-use respare_image_abi::signal_action::replace_signal_mask;
-use respare_image_abi::system_call::get_thread_id;
-use respare_rank_ipc::LateCutState;
+use respare_image_abi::signal_action::{SUSPENSION_SIGNAL, replace_signal_mask};
+use respare_image_abi::system_call::{get_process_id, get_thread_id, invoke};
+use respare_rank_ipc::{FORCED_CUT_MARKER, LateCutState};
 
 use crate::cut::{find_mpi_layer, is_cut_requested};
 use crate::lower::get_control_block;
@@ -22,6 +22,10 @@ use crate::{interpose, staging};
 
 /// glibc's `__libc_single_threaded`, until [`refresh_handler`] has seen it cleared.
 static SINGLE_THREADED_FLAG: AtomicPtr<AtomicU8> = AtomicPtr::new(null_mut());
+/// The thread that has ignored a forced cut for a child process, or 0.
+static DEFERRING_THREAD_ID: AtomicI32 = AtomicI32::new(0);
+/// Whether its next signal is that of [`resume_deferred_cut`].
+static IS_DEFERRED_CUT_DUE: AtomicBool = AtomicBool::new(false);
 
 #[inline(always)]
 pub fn get_late_cut_state() -> &'static LateCutState {
@@ -96,12 +100,44 @@ unsafe fn load_interrupted_rounding(context: *mut c_void) {
     }
 }
 
+/// Returns whether the process has a child that would refuse a cut. Inherited children are members.
+fn has_command() -> bool {
+    let options = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
+    // SAFETY: without a structure, the call writes nothing.
+    let result =
+        unsafe { invoke(libc::SYS_waitid, [libc::P_ALL as usize, 0, 0, options as usize, 0]) };
+    result == 0 && crate::process::get_inherited_child_ids().is_empty()
+}
+
+/// Follows the end of a child. In a loop over commands, no signal of the supervisor may fall between two.
+pub(crate) fn resume_deferred_cut() {
+    let thread_id = DEFERRING_THREAD_ID.swap(0, Relaxed);
+    if thread_id == 0 {
+        return;
+    }
+    IS_DEFERRED_CUT_DUE.store(true, Relaxed);
+    // SAFETY: zeros are a valid value, and the kernel only reads it. In a forked child, it finds no such thread.
+    unsafe {
+        let mut information: libc::siginfo_t = std::mem::zeroed();
+        (information.si_code, information.si_errno) = (libc::SI_QUEUE, FORCED_CUT_MARKER);
+        let [process_id, thread_id, signal] =
+            [get_process_id(), thread_id, SUSPENSION_SIGNAL].map(|it| it as usize);
+        invoke(
+            libc::SYS_rt_tgsigqueueinfo,
+            [process_id, thread_id, signal, &raw const information as usize],
+        );
+    }
+}
+
 /// Runs outside a critical section. `context` is that of the signal handler. The supervisor repeats
 /// a signal that has interrupted code in which no cut can fall.
 pub(crate) fn serve_forced_cut(context: *mut c_void) {
     let Some(layer) = find_mpi_layer() else { return };
     let (saved_errno, restore_count) = (errno::errno(), interpose::get_restore_count());
-    if is_cut_requested()
+    let is_deferred = IS_DEFERRED_CUT_DUE.swap(false, Relaxed);
+    if is_cut_requested() && has_command() {
+        DEFERRING_THREAD_ID.store(get_thread_id(), Relaxed);
+    } else if is_cut_requested()
         && !get_control_block().is_waiting()
         && !staging::is_in_call()
         && !interpose::is_in_locale_call()
@@ -114,7 +150,7 @@ pub(crate) fn serve_forced_cut(context: *mut c_void) {
         );
         // SAFETY: `context` is that of the handler.
         unsafe { load_interrupted_rounding(context) };
-        run_on_runtime_stack(CUT_STACK_BYTES, || layer.serve_forced_cut());
+        run_on_runtime_stack(CUT_STACK_BYTES, || layer.serve_forced_cut(is_deferred));
         replace_signal_mask(u64::MAX);
     }
     if interpose::get_restore_count() != restore_count {

@@ -42,6 +42,7 @@ pub use cut::{
     report_waiting, take_requested_cut,
 };
 pub use forced_cut::get_late_cut_state;
+pub use interpose::read_host_time;
 pub use lower::{call_lower, call_upper, find_lower_symbol, report_input};
 pub use process::{
     fail_generation, fail_restore, fail_unsupported, finish_mpi, finish_process,

@@ -93,7 +93,7 @@ pub(crate) fn get_start_time() -> SystemTime {
 }
 
 /// Returns the children that the process had before `main`.
-fn get_inherited_child_ids() -> &'static [i32] {
+pub(crate) fn get_inherited_child_ids() -> &'static [i32] {
     static CHILD_IDS: OnceLock<Vec<i32>> = OnceLock::new();
     CHILD_IDS.get_or_init(|| {
         let text = std::fs::read_to_string("/proc/thread-self/children").unwrap_or_default();

@@ -25,6 +25,8 @@ const MAX_MESSAGE_SIZE: usize = 128;
 const MIN_REAPED_SEND_COUNT: usize = 64;
 /// A supervisor that runs ends its attempt earlier.
 const FORCED_CUT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The duration of the supervisor's attempt, which a rank has missed for a command.
+const DEFERRED_CUT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A further kind of object that takes part in cuts. Its collectives are counted by
 /// `collective::run_collective`, so none is under way at a cut.
@@ -54,6 +56,7 @@ pub(crate) struct Control {
     pub pending_offers: BTreeMap<abi::Handle, (u64, u64)>,
     sends: Vec<(RealHandle, Box<[u8]>)>,
     send_limit: usize,
+    call_gaps: crate::rare_calls::CallGaps,
     /// Keeps other threads out of MPI from `quiesce` to `resume`.
     quiescence: Option<StateGuard>,
     obstacle: Option<&'static str>,
@@ -177,10 +180,21 @@ pub(crate) fn serve_cut(state: &mut StateGuard, is_at_collective: bool) -> bool 
     if shared.is_late.load(Relaxed) {
         shared.has_served.store(true, Relaxed);
     }
-    take_part_in_cut(state, is_at_collective)
+    let min_duration = state.control.call_gaps.begin_call();
+    let must_hold = take_part_in_cut(state, is_at_collective, min_duration);
+    state.control.call_gaps.end_call();
+    must_hold
 }
 
-fn take_part_in_cut(state: &mut StateGuard, is_at_collective: bool) -> bool {
+/// Waits for up to `min_duration` for the cut, unless others wait for a collective of this rank.
+fn take_part_in_cut(
+    state: &mut StateGuard,
+    is_at_collective: bool,
+    min_duration: Duration,
+) -> bool {
+    if !state.duplicated_communicators.is_empty() {
+        request::collect_duplications(state);
+    }
     if get_late_cut_state().is_late.load(Relaxed) {
         crate::guard::report_stalls(state);
     }
@@ -191,10 +205,18 @@ fn take_part_in_cut(state: &mut StateGuard, is_at_collective: bool) -> bool {
     let (mut backoff, is_held) = (Backoff::default(), &get_late_cut_state().is_held);
     // Another thread can be held before its collective.
     let was_held = is_held.load(Relaxed);
+    let deadline = (!min_duration.is_zero()).then(|| clock::read_clock() + min_duration);
     let must_hold = loop {
         let action = advance_negotiation(state, is_at_collective);
         pending_collective::suspend_uncounted_calls(state);
         match action {
+            Action::Continue
+                if deadline.is_some_and(|deadline| clock::read_clock() < deadline)
+                    && is_cut_requested()
+                    && !state.negotiator.sequences.is_behind() =>
+            {
+                backoff.spin()
+            }
             Action::Continue => break false,
             Action::Hold => break true,
             Action::Freeze => {
@@ -302,7 +324,7 @@ impl MpiLayer for Layer {
         drop(enter_communication());
     }
 
-    fn serve_forced_cut(&self) {
+    fn serve_forced_cut(&self, is_deferred: bool) {
         let Some(mut state) = try_lock_state() else { return };
         // Another thread can be in the library, which need not allow concurrent calls.
         if state.control.active_collective_count > request::count_active_collectives(&state) {
@@ -312,14 +334,15 @@ impl MpiLayer for Layer {
         if request::can_call_user_operation(&state) {
             return;
         }
-        let (deadline, mut backoff) =
-            (clock::read_clock() + FORCED_CUT_TIMEOUT, Backoff::default());
+        let shared = get_late_cut_state();
+        let (timeout, is_due) = match is_deferred {
+            true => (DEFERRED_CUT_TIMEOUT, &shared.is_late),
+            false => (FORCED_CUT_TIMEOUT, &shared.is_forced),
+        };
+        let (deadline, mut backoff) = (clock::read_clock() + timeout, Backoff::default());
         let _wait = respare_image::enter_runtime_wait();
-        while is_cut_requested()
-            && get_late_cut_state().is_forced.load(Relaxed)
-            && clock::read_clock() < deadline
-        {
-            take_part_in_cut(&mut state, false);
+        while is_cut_requested() && is_due.load(Relaxed) && clock::read_clock() < deadline {
+            take_part_in_cut(&mut state, false, Duration::ZERO);
             backoff.spin();
         }
     }

@@ -49,6 +49,7 @@ mod point_to_point;
 pub mod predefined;
 mod probe;
 pub mod properties;
+mod rare_calls;
 mod recreation;
 mod reentry;
 mod replay;

@@ -9,6 +9,7 @@ use crate::function::{Error, Outcome};
 use crate::generalized::Callbacks;
 use crate::handle_table::{Table, is_virtual};
 use crate::point_to_point::{self, Mode, Transfer};
+use crate::predefined::Predefined;
 use crate::state::State;
 use crate::{call_real, require_real};
 
@@ -315,6 +316,37 @@ pub(crate) fn test_matching(state: &mut State, is_included: impl Fn(&Request) ->
 
 pub(crate) fn test_active_requests(state: &mut State) {
     test_matching(state, |_| true);
+}
+
+/// Records the duplications that Open MPI has completed, without letting it make progress. That would start their
+/// next rounds at a time that differs between the ranks. Its `MPI_Testany` makes none if any request is complete.
+#[cold]
+pub(crate) fn collect_duplications(state: &mut State) {
+    let is_duplication = |request: &Request| {
+        request.is_active()
+            && matches!(request.operation, Operation::Collective { duplication: Some(_), .. })
+    };
+    let (byte, source) = (Predefined::Byte.get_real(), abi::get_null_process());
+    for handle in state.requests.table.list_handles(is_duplication) {
+        let mut reals: [RealHandle; 2] = [state.requests.table[handle].real, 0];
+        require_real!(
+            Irecv,
+            0_usize,
+            0,
+            byte,
+            source,
+            0,
+            state.control.communicator,
+            &mut reals[1]
+        );
+        let (mut index, mut flag, mut status) = (0_i32, 0_i32, Status::default());
+        let outcome =
+            call_real!(Testany, 2, reals.as_mut_ptr(), &mut index, &mut flag, &mut status);
+        if flag != 0 && index == 0 {
+            require_real!(Wait, &mut reals[1], abi::get_status_ignore());
+            record_completion(state, handle, status, outcome);
+        }
+    }
 }
 
 pub(crate) fn count_active_requests(state: &State) -> usize {

@@ -100,6 +100,8 @@ pub struct LateCutState {
     pub has_waited_in_guard: AtomicBool,
     /// From the supervisor, like the remaining fields: the requested cut is late.
     pub is_late: AtomicBool,
+    /// The time of the request, on the host's monotonic clock.
+    pub requested_at_nanoseconds: AtomicU64,
     /// Ranks are being forced to serve the cut, so none should delay it.
     pub is_forced: AtomicBool,
     /// The guards have caused a deadlock, so a rank waits only where the library would.

@@ -3,6 +3,7 @@
 mod refusals;
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use respare_rank_ipc::{LateCutState, MonotonicTime, NO_LIMIT, SnapshotSize};
 use respare_shard::read_available_memory_bytes;
@@ -45,12 +46,14 @@ impl Worker {
         let open = self.get_open_epoch();
         open.is_requested = true;
         open.ranks.iter_mut().for_each(|cut| cut.progress = CutProgress::Preparing);
+        let now = MonotonicTime::now().duration_since(Duration::ZERO.into()).as_nanos() as u64;
         let processes = self.ranks.iter().flat_map(|rank| &rank.process);
         processes.flat_map(|process| process.get_control()).for_each(|control| {
             control.late_cut.is_late.store(false, Relaxed);
             control.late_cut.is_forced.store(false, Relaxed);
             control.late_cut.is_held.store(false, Relaxed);
             control.late_cut.partial_collective.store(None);
+            control.late_cut.requested_at_nanoseconds.store(now, Relaxed);
             control.set_cut_requested(true);
         });
         let epoch = self.get_open_epoch().epoch;

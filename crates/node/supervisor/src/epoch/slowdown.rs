@@ -1,6 +1,7 @@
 //! Measures the run time that a background save takes from the program, whatever the cause: CPU,
 //! memory bandwidth, waiting for a delayed rank, or messages that queue behind bulk traffic.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use crate::generation::Worker;
@@ -13,6 +14,14 @@ pub(super) struct WorkSample {
 }
 
 impl Worker {
+    /// Runs at each tick, which has lasted for `elapsed`.
+    pub(crate) fn sample_negotiation(&mut self, elapsed: Duration) {
+        if self.list_controls().any(|it| it.is_cut_requested() && it.late_cut.is_held.load(Relaxed))
+        {
+            self.checkpoints.slowdown.held_time += elapsed;
+        }
+    }
+
     pub(super) fn sample_work(&self) -> WorkSample {
         let controls = self.ranks.iter().filter_map(|rank| rank.get_control());
         let total_count: u64 = controls.map(|control| control.get_work_count()).sum();
@@ -31,10 +40,13 @@ pub(super) struct SlowdownMeter {
     stall: Duration,
     commit: Option<WorkSample>,
     previous_slowdown: Option<Duration>,
+    /// For how long the negotiation of the open epoch's cut has held a rank.
+    held_time: Duration,
 }
 
 impl SlowdownMeter {
     pub fn record_opening(&mut self, sample: WorkSample) {
+        self.held_time = Duration::ZERO;
         let previous = self.opening.replace(sample).zip(self.commit.take());
         self.previous_slowdown = previous.map(|(opening, commit)| {
             compute_lost_time([opening, commit, sample]).saturating_sub(self.stall)
@@ -46,6 +58,12 @@ impl SlowdownMeter {
     pub fn record_stall(&mut self, stall: Duration) -> Option<Duration> {
         self.stall = stall;
         self.previous_slowdown
+    }
+
+    /// Returns the run time that the negotiation of the open epoch has taken from the program. A held rank
+    /// may have had to wait anyway, so it is at most the measured slowdown.
+    pub fn estimate_negotiation_cost(&self) -> Duration {
+        self.held_time.min(self.previous_slowdown.unwrap_or_default())
     }
 
     pub fn record_commit(&mut self, sample: WorkSample) {

@@ -449,7 +449,7 @@ impl Worker {
             snapshot,
             stored_bytes: part_lengths.iter().sum(),
             max_part_bytes: part_lengths.into_iter().max().unwrap_or(0),
-            stall,
+            stall: stall + self.checkpoints.slowdown.estimate_negotiation_cost(),
             age: now.duration_since(first_copy_at),
             previous_slowdown: self.checkpoints.slowdown.record_stall(stall),
             has_left_barrier,

@@ -13,6 +13,7 @@ use super::identity::{
     convert_child_id, convert_signed_id, get_sender_field, is_child, is_recreated,
 };
 use super::{RESTORE_COUNT, find_libc_entry, get_errno, get_restore_count};
+use crate::forced_cut::resume_deferred_cut;
 
 type Pointer = *mut c_void;
 
@@ -73,6 +74,9 @@ extern "C" fn enter_wait4(id: pid_t, status: usize, options: c_int, usage: usize
         // SAFETY: the kernel has filled `usage`, unless that is null.
         add_child_usage(result, unsafe { (usage as *mut libc::rusage).as_mut() });
     }
+    if result > 0 {
+        resume_deferred_cut();
+    }
     if id > 0 && result > 0 { id } else { result }
 }
 
@@ -101,6 +105,9 @@ unsafe fn wait_for_information(
             add_child_usage(*child_id, None);
         }
         *child_id = convert_child_id(*child_id, restore_count, is_recreated);
+        if *child_id > 0 {
+            resume_deferred_cut();
+        }
     }
     result
 }

@@ -170,7 +170,7 @@ pub fn read_clock(clock: clockid_t) -> i64 {
 }
 
 /// Returns the time that the agent can compare with its own.
-pub(crate) fn read_host_time() -> MonotonicTime {
+pub fn read_host_time() -> MonotonicTime {
     let clock = libc::CLOCK_MONOTONIC;
     Duration::from_nanos((read_clock(clock) - get_offset(clock)) as u64).into()
 }

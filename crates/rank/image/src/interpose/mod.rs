@@ -32,7 +32,7 @@ use std::sync::atomic::{AtomicU32, compiler_fence};
 use respare_interpose::get_errno;
 
 pub(crate) use self::children::redirect_waits;
-pub(crate) use self::clocks::read_host_time;
+pub use self::clocks::read_host_time;
 pub(crate) use self::dumpable_flag::emulate_dumpable_flag;
 pub(crate) use self::exec::redirect_execve;
 pub(crate) use self::identity::translate_sender;

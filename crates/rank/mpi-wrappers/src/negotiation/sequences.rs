@@ -252,7 +252,7 @@ impl Sequences {
     }
 
     /// Returns whether another rank has begun a collective that this one has not.
-    pub(super) fn is_behind(&mut self) -> bool {
+    pub fn is_behind(&mut self) -> bool {
         let mut is_behind = false;
         self.targets.retain(|id, target| {
             // An unknown sequence is either removed already, or not created yet.
