@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use respare_net::{Accepted, Dialer};
 use respare_shard::BufferPool;
@@ -20,7 +20,6 @@ use crate::{SharedShard, SupervisorConfig, connection};
 /// The first touch of memory stops scaling at about this many threads.
 const MAX_HELPER_THREAD_COUNT: usize = 16;
 const OVERSUBSCRIBED_RANKS_PER_HELPER_THREAD: usize = 8;
-const HELPER_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(1);
 
 /// Dropping it is `shut_down(false)`.
 pub struct Supervisor {
@@ -44,12 +43,12 @@ impl Supervisor {
             true => rank_count.div_ceil(OVERSUBSCRIBED_RANKS_PER_HELPER_THREAD),
             false => rank_count + 1,
         };
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .max_blocking_threads(helper_thread_count.min(MAX_HELPER_THREAD_COUNT))
-            .thread_keep_alive(HELPER_THREAD_KEEP_ALIVE)
-            .thread_name("respare-helper")
-            .build()?;
+        let runtime = respare_net::runtime::build_with_permanent_threads(
+            tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .max_blocking_threads(helper_thread_count.min(MAX_HELPER_THREAD_COUNT))
+                .thread_name("respare-helper"),
+        )?;
         let (sender, receiver) = mpsc::unbounded_channel();
         let inputs = InputSender(sender);
         let incarnation = dialer.get_local_peer().incarnation;

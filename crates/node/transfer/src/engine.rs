@@ -15,8 +15,8 @@ use respare_types::transfer::{
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::task::JoinSet;
 use tokio::task::coop::consume_budget;
-use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::clock::JobClock;
 use crate::commit_memory::check_commit_memory;
@@ -25,13 +25,10 @@ use crate::lane_thread::CpuSelector;
 use crate::layout::IndexedShard;
 use crate::pieces::run_codewords;
 use crate::plan::split_range;
-use crate::session::{Completion, convert_join_error, join_tasks, run_transfer};
+use crate::session::{Completion, join_tasks, run_transfer};
 use crate::stream::Result;
 
 type Command = TransferCommand<Arc<Shard>>;
-
-/// A temporary thread allocates buffers, and exits after this idle time.
-const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
 pub struct TransferConfig {
@@ -112,11 +109,7 @@ struct RuntimeThread {
 
 impl RuntimeThread {
     fn spawn() -> io::Result<Self> {
-        let runtime = Builder::new_current_thread()
-            .enable_all()
-            .thread_name("respare-memory")
-            .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
-            .build()?;
+        let runtime = Builder::new_current_thread().enable_all().build()?;
         let handle = runtime.handle().clone();
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().name("respare-data".into()).spawn(move || {
@@ -156,11 +149,14 @@ impl Resources {
     ) -> Result<T> {
         let guard = Arc::clone(&self.allocation_lock).lock_owned().await;
         let pool = pool.clone();
-        let allocation = spawn_blocking(move || {
-            let _guard = guard;
-            allocate(&pool)
+        let (sender, receiver) = oneshot::channel();
+        respare_shard::run_on_new_thread("respare-memory", move || {
+            let result = allocate(&pool);
+            drop(sender.send(result));
+            drop(guard);
         });
-        let result = allocation.await.map_err(convert_join_error)?;
+        let describe_panic = |_| TransferError::Interrupted("an allocation has panicked".into());
+        let result = receiver.await.map_err(describe_panic)?;
         result.map_err(|error| TransferError::OutOfMemory(error.to_string()))
     }
 

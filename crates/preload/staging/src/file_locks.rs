@@ -14,6 +14,7 @@ use respare_interpose::{
 
 use crate::Result;
 use crate::agent::{Message, Outcome};
+use crate::buffers::allocate_text;
 use crate::call_state::{ActiveCall, ForwardedCall};
 use crate::environment::has_agent;
 use crate::kernel::{self, OwnedDescriptor, check_result};
@@ -208,7 +209,7 @@ impl LockRequest {
     #[inline(never)]
     fn lock_staged_file(self, waits: bool) -> Result<()> {
         let is_release = self.get_type() == F_UNLCK;
-        let mut details = Details::new();
+        let mut details = allocate_text();
         // A record lock that fails leaves the previous ones, and an `flock` does not.
         let has_details = self.kind != LockKind::Flock
             && !is_release
@@ -284,7 +285,7 @@ impl LockRequest {
 pub(crate) fn replace_locked_descriptor(descriptor: c_int, copy: c_int) -> Result<()> {
     let _errno = SavedErrno::save();
     let flags = if kernel::is_inheritable(descriptor) { 0 } else { libc::O_CLOEXEC };
-    let mut details = Details::new();
+    let mut details = allocate_text();
     read_details(descriptor, &mut details);
     // SAFETY: the call takes no pointer.
     check_result(unsafe { call_unstaged!(libc::SYS_dup3, copy, descriptor, flags) })?;

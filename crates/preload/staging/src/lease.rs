@@ -5,7 +5,7 @@ use core::ffi::c_int;
 use core::sync::atomic::Ordering::SeqCst;
 use core::sync::atomic::{AtomicU8, AtomicU64};
 
-use respare_interpose::{Errno, PathBuffer, SavedErrno};
+use respare_interpose::{Errno, SavedErrno};
 
 use crate::agent::create_address;
 use crate::call_state::ActiveCall;
@@ -84,7 +84,7 @@ pub(crate) fn wait_for_lease() {
 #[inline(never)]
 fn is_unprotected_file(descriptor: c_int) -> bool {
     let _errno = SavedErrno::save();
-    let mut path = PathBuffer::new();
+    let mut path = crate::buffers::allocate_path();
     kernel::read_descriptor_path(descriptor, &mut path);
     is_unprotected(&path)
 }
