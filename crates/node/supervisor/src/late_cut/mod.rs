@@ -5,6 +5,7 @@
 //! A round is an allgather, so a job whose cuts are punctual has none. [`policy`] chooses the remedy.
 
 mod activity;
+mod final_phase;
 mod policy;
 mod rank_thread;
 
@@ -112,6 +113,7 @@ pub(crate) struct LateCuts {
     /// The sum of the ranks' work and progress counts at the latest tick.
     activity_count: u64,
     timers: ActivityTimers,
+    final_phase: final_phase::FinalPhase,
     /// The inactive time at the latest report, unless it has ended since.
     reported_inactive_time: Option<Duration>,
     is_idle_since_report: bool,
@@ -250,6 +252,8 @@ impl Worker {
             self.late_cuts.adopt_guards(&control.late_cut);
         }
         self.late_cuts.remedies.has_seen_start |= self.plan.resume.is_none();
+        self.warn_about_final_phase();
+        self.sample_negotiation(elapsed);
         let is_forcing = self.notify_ranks();
         self.measure_activity(elapsed, is_forcing);
         let (now, late_cuts) = (self.get_run_time(), &self.late_cuts);
