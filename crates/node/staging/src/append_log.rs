@@ -18,7 +18,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::{self, File};
 use std::hash::Hasher;
-use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
@@ -26,6 +26,7 @@ use std::path::{Path, PathBuf};
 use bytemuck::{Pod, Zeroable};
 use respare_output_client::protocol::PathCall;
 use respare_publisher::error::IoTolerance;
+use respare_publisher::nfs;
 use respare_types::Epoch;
 
 const MAGIC: u64 = u64::from_ne_bytes(*b"appends\n");
@@ -165,7 +166,7 @@ impl AppendLogs {
         if !self.logs.contains_key(path) || !log_path.exists() {
             let earlier = self.summarize_logs(path);
             fs::create_dir_all(start.directory)?;
-            let mut file = File::create(&log_path)?;
+            let file = File::create(&log_path)?;
             if !start.is_read_by_verify {
                 self.rollback_logs.insert((start.epoch, log_path.clone()));
             }
@@ -174,7 +175,10 @@ impl AppendLogs {
             };
             fs::remove_file(&link).tolerate(ErrorKind::NotFound)?;
             symlink(&log_path, link)?;
-            file.write_all(bytemuck::cast_slice(&[MAGIC, start.file_length]))?;
+            nfs::write_and_close(
+                file.try_clone()?,
+                bytemuck::cast_slice(&[MAGIC, start.file_length]),
+            )?;
             let log = CurrentLog { path: log_path.clone(), earlier };
             self.logs.insert(path.into(), log);
         }
@@ -186,7 +190,10 @@ impl AppendLogs {
                 Opener::Holder(process_id) => (HELD_RECORD, process_id),
             };
             let header = RecordHeader { process_id, kind, ..RecordHeader::zeroed() };
-            File::options().append(true).open(&log.path)?.write_all(bytemuck::bytes_of(&header))?;
+            nfs::write_and_close(
+                File::options().append(true).open(&log.path)?,
+                bytemuck::bytes_of(&header),
+            )?;
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use core::ptr;
 use core::sync::atomic::AtomicU64;
 use core::sync::atomic::Ordering::SeqCst;
 
-use respare_interpose::{Errno, PathBuffer, SavedErrno};
+use respare_interpose::{Errno, SavedErrno};
 
 use crate::Result;
 use crate::agent::create_address;
@@ -122,7 +122,7 @@ pub(crate) fn wait_for_lease() {
 #[inline(never)]
 fn is_unprotected_file(descriptor: c_int) -> bool {
     let _errno = SavedErrno::save();
-    let mut path = PathBuffer::new();
+    let mut path = crate::buffers::allocate_path();
     kernel::read_descriptor_path(descriptor, &mut path);
     is_unprotected(&path)
 }

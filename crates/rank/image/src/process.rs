@@ -93,7 +93,7 @@ pub(crate) fn get_start_time() -> SystemTime {
 }
 
 /// Returns the children that the process had before `main`.
-fn get_inherited_child_ids() -> &'static [i32] {
+pub(crate) fn get_inherited_child_ids() -> &'static [i32] {
     static CHILD_IDS: OnceLock<Vec<i32>> = OnceLock::new();
     CHILD_IDS.get_or_init(|| {
         let text = std::fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
@@ -159,7 +159,7 @@ pub fn fail_restore(cause: &str) -> ! {
 /// provided thread level.
 pub fn start_mpi(
     library: &Path,
-    required_thread_level: c_int,
+    required_thread_level: Option<c_int>,
     layer: &'static dyn MpiLayer,
 ) -> c_int {
     let library = CString::new(library.as_os_str().as_bytes()).expect("a path has no zero byte");
