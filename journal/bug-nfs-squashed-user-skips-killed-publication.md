@@ -23,9 +23,12 @@ second-user-starts-on-partly-published-epoch is another effect of that line, and
 
 ## Fix
 
-Open. The finder proposes: `paths.retain(|path| !has_other_owner(path))`. The other comparisons with geteuid() in
-publisher/src/directory_attributes.rs, publisher/src/revision.rs and node/staging were not tested with a mapped id.
+`complete_killed_publications` uses `has_other_owner`, which finds a mapped id through a new file.
+
+## Cost
+
+One temporary file per job directory whose owner is not the user's id.
 
 ## Test
 
-Case `nfs-squashed-user-skips-killed-publication`, which is expected to fail.
+Case `nfs-squashed-user-skips-killed-publication`.

@@ -25,10 +25,19 @@ pending. docs/known-issues.md lists only files that the group may not read, and 
 
 ## Fix
 
-Open. The finder proposes: Keep a marker that all users of the launch directory can see, such as
-`.respare/pending-NAME`, while a committed plan is unpublished, with a lock that shows whether the job is alive. Refuse
-with status 2 if it belongs to another user's dead job, and name the command that its owner must run.
+The second user cannot read the plans, so no right result is possible: the command stops before its program starts, and
+names the owner and the remedy. While a job changes files in a launch directory that others can write,
+`.respare/NAME.publishing` is a hard link of its lock file. That shows both that an epoch is partly published and
+whether the job is alive, so a running job refuses nobody.
+
+A mode bit on the job directory would need no cleanup, but cannot tell a long publication from a dead job. Refusing for
+every dead job directory would stop jobs that work today.
+
+## Cost
+
+Two `lstat` calls per publication, and in a shared launch directory a link and a removal (counted). Another user's start
+waits 3 s if it meets a live publication.
 
 ## Test
 
-Case `second-user-starts-on-partly-published-epoch`, which is expected to fail.
+Case `second-user-starts-on-partly-published-epoch`.

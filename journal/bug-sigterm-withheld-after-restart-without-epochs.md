@@ -24,9 +24,12 @@ gives that timeout to ranks that are known to have had no handler.
 
 ## Fix
 
-Open. The finder proposes: For a signal that is new in this generation, wait only for twice the work that the rollback
-has undone, and not for ranks whose earlier generations had no handler.
+See [the same bug after a take-over](bug-take-over-withholds-forwarded-sigterm.md).
+
+## Cost
+
+None.
 
 ## Test
 
-Case `sigterm-withheld-after-restart-without-epochs`, which is expected to fail.
+Case `sigterm-withheld-after-restart-without-epochs`.

@@ -27,9 +27,15 @@ a recovery.
 
 ## Fix
 
-Open. The finder proposes: Bound the wait of a forwarded signal by the plan's undone time, as has_repeated_undone_work
-does, or save the handler mask with the epoch. Never let an urgent SIGTERM wait beyond the termination deadline.
+A new SIGTERM waits for a handler only while the rank can be repeating work that a rollback has undone:
+`get_repetition_timeout`, which a direct signal uses too. A rank that is known to have had no handler gets one failure
+timeout. A node that has joined after the saved epoch does not know that time, and assumes a checkpoint interval; the
+nodes of a take-over see its epoch.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `take-over-withholds-forwarded-sigterm`, which is expected to fail.
+Case `take-over-withholds-forwarded-sigterm`.

@@ -112,7 +112,7 @@ pub struct GenerationPlan {
     pub workers: Vec<Peer>,
     /// `None` starts from the beginning.
     pub resume: Option<ResumePoint>,
-    /// The time since the cut of `resume`, as far as this node has seen it.
+    /// The time since the cut of `resume`. It is at least a checkpoint interval if this node has joined later.
     pub undone_time: Duration,
     /// Whether ranks wait in checkpoint call 0 until `TakeSnapshot` or `DiscardSnapshot`.
     pub hold_first_call: bool,

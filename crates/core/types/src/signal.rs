@@ -50,6 +50,8 @@ pub struct SignalDelivery {
     pub handler_timeout: Duration,
     /// It is added for a rank that may have had a handler before a rollback.
     pub undone_time: Duration,
+    /// Whether an earlier generation was sent it too.
+    pub is_repeated: bool,
     /// Whether the ranks may be about to get it from a scheduler.
     pub is_broadcast: bool,
     /// Whether it may kill a starting rank that has yet to install its handler.

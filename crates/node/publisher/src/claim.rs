@@ -30,6 +30,7 @@ use crate::plans::PLANS_DIRECTORY;
 use crate::plans::list_plans;
 use crate::plans::unconfirmed::{commit_unconfirmed_epochs, list_unconfirmed_epochs};
 use crate::plans::unpublished::keep_unpublished_epochs;
+use crate::publication_marker::remove_publication_marker;
 use crate::publisher::{complete_publication, has_pending_plans};
 use crate::publishing_lock::LOCK_DIRECTORY;
 use crate::remote::{list_linked_stagings, remove_remote_stagings};
@@ -159,6 +160,8 @@ pub(crate) fn retire_job(
             directory.staging.display()
         )));
     }
+    // No later command continues the publication. A marker that remains can only refuse another user's job.
+    remove_publication_marker(directory).unwrap_or_else(|error| tracing::debug!("{error}"));
     let mut results =
         (0..MAX_FINISH_ATTEMPT_COUNT).map(|_| retire_staging(directory, outcome, end_time));
     // A concurrent caller can remove what an attempt is using.

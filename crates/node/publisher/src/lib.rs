@@ -62,6 +62,7 @@ pub mod parallel;
 mod patch_writer;
 mod plans;
 mod progress;
+pub mod publication_marker;
 mod published_renames;
 pub mod publisher;
 pub mod publishing_lock;

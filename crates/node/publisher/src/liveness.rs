@@ -49,7 +49,7 @@ pub struct JobLock {
     _sender: mpsc::Sender<()>,
 }
 
-fn get_lock_path(path: &Path, job_id: JobId) -> PathBuf {
+pub(crate) fn get_lock_path(path: &Path, job_id: JobId) -> PathBuf {
     OutputDirectory::new(path, job_id).get_hidden_path(format!("lock-{job_id}"))
 }
 
@@ -158,37 +158,61 @@ impl JobLock {
     }
 }
 
-/// Returns whether all agents of `job_id` are dead, or die within `exit_timeout`.
-fn is_job_dead(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<bool> {
-    let lock_path = get_lock_path(path, job_id);
-    let file = open_for_reading(&lock_path).tolerate(ErrorKind::NotFound);
-    // The agents of release 0.2.0 hold no lock.
-    let Some(file) = file.context("open", &lock_path)? else { return Ok(false) };
+/// What the lock file of a job shows of its agents.
+#[derive(PartialEq)]
+pub(crate) enum Liveness {
+    Alive,
+    Dead,
+    /// No heartbeat arrives, and locks prove nothing on this file system.
+    Silent,
+}
+
+/// Waits up to `exit_timeout` for the locks on `lock_path` in the directory `path` to end, and then for a
+/// heartbeat, until `has_ended` holds. Returns `None` if that file is missing.
+pub(crate) fn find_liveness(
+    path: &Path,
+    lock_path: &Path,
+    exit_timeout: Duration,
+    has_ended: impl Fn() -> bool,
+) -> Result<Option<Liveness>> {
+    let file = open_for_reading(lock_path).tolerate(ErrorKind::NotFound);
+    let Some(file) = file.context("open", lock_path)? else { return Ok(None) };
     let is_locked = || find_lock(&file, &LOCK_RANGE).map(|lock| lock.is_some());
     let deadline = Instant::now() + exit_timeout;
     loop {
         match is_locked() {
             // A file server keeps the lock of a host that has crashed.
             Ok(true) if Instant::now() >= deadline && is_shareable(path)? => break,
-            Ok(true) if Instant::now() >= deadline => return Ok(false),
+            Ok(true) if Instant::now() >= deadline => return Ok(Some(Liveness::Alive)),
             Ok(true) => thread::sleep(POLL_INTERVAL),
-            Ok(false) if !is_shareable(path)? => return Ok(true),
+            Ok(false) if !is_shareable(path)? => return Ok(Some(Liveness::Dead)),
             _ => break,
         }
     }
     let read_time =
-        || find_metadata(&lock_path).map(|file| file.map(|file| (file.mtime(), file.mtime_nsec())));
+        || find_metadata(lock_path).map(|file| file.map(|file| (file.mtime(), file.mtime_nsec())));
     let (first_time, interval) = (read_time()?, HEARTBEAT_INTERVAL / 4);
     // A poll that an outage of the file system blocks counts once, since it blocks the heartbeats too.
     for _ in 0..HEARTBEAT_TIMEOUT.div_duration_f32(interval) as u32 {
-        // Another agent of the next job may have waited for long enough.
-        if has_job_ended(path, job_id) {
+        if has_ended() {
             break;
         }
         thread::sleep(interval);
         if read_time()? != first_time {
-            return Ok(false);
+            return Ok(Some(Liveness::Alive));
         }
+    }
+    Ok(Some(Liveness::Silent))
+}
+
+/// Returns whether all agents of `job_id` are dead, or die within `exit_timeout`.
+fn is_job_dead(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<bool> {
+    // Another agent of the next job may have waited for long enough.
+    let has_ended = || has_job_ended(path, job_id);
+    let liveness = find_liveness(path, &get_lock_path(path, job_id), exit_timeout, has_ended)?;
+    // The agents of release 0.2.0 hold no lock.
+    if liveness != Some(Liveness::Silent) {
+        return Ok(liveness == Some(Liveness::Dead));
     }
     // The locks of a suspended job may be local to its hosts. The next job's agents can have its addresses.
     Ok(!are_voters_suspended(path) || has_job_ended(path, job_id))

@@ -31,6 +31,7 @@ use crate::plans::stdout::complete_logs;
 use crate::plans::{
     PlanFile, commit_plans, list_plans, mark_plan_verified, remove_plan, write_plan,
 };
+use crate::publication_marker::{create_publication_marker, remove_publication_marker};
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Batch, OutputRecord};
 use crate::sealed_content::verify_files;
@@ -293,11 +294,10 @@ impl Publisher {
             is_legacy,
             journal.duration,
         )?;
-        if writer.apply_changes(epoch, &changes, &journal)? {
-            lock.set_progress(epoch)
-        } else {
-            Ok(())
-        }
+        create_publication_marker(directory)?;
+        let is_applied = writer.apply_changes(epoch, &changes, &journal)?;
+        remove_publication_marker(directory)?;
+        if is_applied { lock.set_progress(epoch) } else { Ok(()) }
     }
 
     /// Applies the plans of `epoch` if all of them exist, and those of earlier epochs are applied.

@@ -46,6 +46,7 @@ struct WaitingSignal {
     /// The position among the job's signals with this number, from 1.
     ordinal: u32,
     handler_timeout: Duration,
+    is_repeated: bool,
     is_urgent: bool,
     /// The time of the command, if a scheduler may still send the signal to the rank.
     broadcast_at: Option<Instant>,
@@ -148,6 +149,14 @@ impl LocalRank {
         let is_caught = has_own_handlers && has_signal(|status| status.sigcgt);
         let is_handled = is_caught || is_mask_own && has_signal(|status| status.sigblk);
         let is_ignored = has_signal(|status| status.sigign);
+        // An urgent signal cannot wait for a handler that the rank did not have before the rollback either.
+        let handler_timeout = match signal.is_urgent && !signal.is_repeated {
+            true if phase.may_have_lost_handler(number) => {
+                handler_timeout.min(phase.repetition_timeout)
+            }
+            true => phase.pending_timeout,
+            false => handler_timeout,
+        };
         let has_timed_out =
             self.signals.computing_since.is_some_and(|time| time.elapsed() >= handler_timeout);
         let is_urgent = signal.is_urgent && phase.is_first_generation;
@@ -234,6 +243,7 @@ struct DeliveryPhase {
     is_in_epoch: bool,
     is_before_snapshot: bool,
     pending_timeout: Duration,
+    repetition_timeout: Duration,
     earlier_unhandled_mask: u64,
 }
 
@@ -277,10 +287,14 @@ impl Worker {
         !contains_signal(self.get_earlier_unhandled_mask(&self.ranks[index]), number)
     }
 
-    /// Returns whether the rank has had the time to install again any handler that a rollback has undone.
-    pub(crate) fn has_repeated_undone_work(&self, index: usize) -> bool {
+    /// Returns the time in which a computing rank installs again any handler that a rollback has undone.
+    fn get_repetition_timeout(&self) -> Duration {
         let undone_time = self.plan.undone_time.max(self.signals.earlier_checkpoint_interval);
-        let timeout = self.context.config.failure_timeout + 2 * undone_time;
+        self.context.config.failure_timeout + 2 * undone_time
+    }
+
+    pub(crate) fn has_repeated_undone_work(&self, index: usize) -> bool {
+        let timeout = self.get_repetition_timeout();
         self.ranks[index].signals.computing_since.is_some_and(|time| time.elapsed() >= timeout)
     }
 
@@ -295,11 +309,16 @@ impl Worker {
         }
     }
 
-    /// A spare knows no earlier handlers, so its ranks always get `undone_time`. A program without
-    /// a handler still ends soon, because its ranks on the other workers die.
+    /// A spare knows no earlier handlers, so its ranks always get `undone_time`.
     pub(crate) fn queue_signal(&mut self, delivery: SignalDelivery) {
-        let SignalDelivery { number, handler_timeout, undone_time, is_broadcast, is_urgent } =
-            delivery;
+        let SignalDelivery {
+            number,
+            handler_timeout,
+            undone_time,
+            is_repeated,
+            is_broadcast,
+            is_urgent,
+        } = delivery;
         let count = self.signals.logged_counts.entry(number).or_default();
         *count += 1;
         let (ordinal, broadcast_at) = (*count, is_broadcast.then(Instant::now));
@@ -316,6 +335,7 @@ impl Worker {
                 number,
                 ordinal,
                 handler_timeout,
+                is_repeated,
                 is_urgent,
                 broadcast_at,
             });
@@ -334,6 +354,7 @@ impl Worker {
                 is_in_epoch: self.is_in_epoch(),
                 is_before_snapshot: self.is_before_snapshot(index),
                 pending_timeout: self.context.config.failure_timeout,
+                repetition_timeout: self.get_repetition_timeout(),
                 earlier_unhandled_mask: self.get_earlier_unhandled_mask(&self.ranks[index]),
             };
             // It would be unknown whether the snapshot holds the effect of the signal.

@@ -14,6 +14,7 @@ use respare_publisher::directory::{
 use respare_publisher::error::IoTolerance;
 pub use respare_publisher::liveness::AGENT_EXIT_TIMEOUT;
 use respare_publisher::liveness::{has_live_agents, release_killed_job};
+use respare_publisher::publication_marker::check_foreign_publications;
 use respare_publisher::{OutputError, check_output_directory, complete_last_publication};
 use respare_types::JobId;
 use rustix::process::geteuid;
@@ -39,9 +40,8 @@ impl JobOptions {
             std::env::current_dir().context("cannot find the current directory")?;
         let mut paths = list_job_directories(&launch_directory)?;
         // Only its owner can publish a job's files.
-        paths.retain(|path| {
-            path.metadata().is_ok_and(|metadata| metadata.uid() == geteuid().as_raw())
-        });
+        paths.retain(|path| !has_other_owner(path));
+        check_foreign_publications(&launch_directory, has_other_owner)?;
         paths.iter().chain(&self.requested_output_directory).try_for_each(|path| {
             complete_last_publication(path).with_context(|| {
                 format!(

@@ -63,7 +63,7 @@ fn strip_withheld_prefix(name: &OsStr) -> Option<&OsStr> {
     strip_prefix(name, WITHHELD_PREFIX)
 }
 
-/// Returns the [`STEP_VARIABLES`] of the job script, such as its `SLURM_NTASKS`. `SLURM_TASK_PID` is
+/// Returns the job script's own task variables, such as its `SLURM_NTASKS`. `SLURM_TASK_PID` is
 /// omitted, since the script's process can be on another host.
 pub fn list_script_task_variables() -> Vec<(OsString, OsString)> {
     let saved_variables = Vec::from_iter(

@@ -37,6 +37,11 @@ impl JobState {
         }
     }
 
+    /// Returns the most work that a rollback undoes if the cuts are punctual.
+    pub(crate) fn get_unsaved_interval(&self) -> Duration {
+        self.get_checkpoint_interval(self.run_time).unwrap_or(UNPROTECTED_INTERVAL)
+    }
+
     /// Returns the command that sends the signal with `index` to the current generation, whose
     /// rollback has undone at most `lost_time` of work.
     pub(crate) fn create_signal_command<S>(
@@ -48,10 +53,10 @@ impl JobState {
         // The program may have installed its handler in the work that the rollback has undone.
         // That is likely if it has survived this signal before, or repeats its whole initialization.
         let has_restarted = self.generation.0 > 0 && self.counters.saved_epoch_count < 2;
-        let interval = self.get_checkpoint_interval(self.run_time).unwrap_or(UNPROTECTED_INTERVAL);
         // A program that makes no MPI call for long loses more than an interval.
-        let interval = interval.max(lost_time);
-        let (repeated_time, undone_time) = match generation < self.generation || has_restarted {
+        let interval = self.get_unsaved_interval().max(lost_time);
+        let is_repeated = generation < self.generation;
+        let (repeated_time, undone_time) = match is_repeated || has_restarted {
             true => (2 * interval, Duration::ZERO),
             false => (Duration::ZERO, 2 * interval),
         };
@@ -61,6 +66,7 @@ impl JobState {
             number: signal.number,
             handler_timeout,
             undone_time,
+            is_repeated,
             is_broadcast,
             is_urgent: signal.number == SIGTERM && !signal.requests_stop,
         })

@@ -96,6 +96,8 @@ pub(super) struct Participant<S> {
     signal_count: usize,
     /// The saved epoch, with the time at which this node has learned of it.
     saved_since: Option<(Option<Epoch>, Duration)>,
+    /// Whether that time is the one of the commit or of the job's start, and not that of a later join.
+    has_seen_save: bool,
     /// The age of the saved epoch at the start of the current generation.
     lost_time: Duration,
     requested_publication: Option<Epoch>,
@@ -129,6 +131,7 @@ impl<S> Default for Participant<S> {
             resumed_epoch: None,
             signal_count: 0,
             saved_since: None,
+            has_seen_save: false,
             lost_time: Duration::ZERO,
             requested_publication: None,
             published: None,
@@ -226,8 +229,9 @@ impl<S: Clone> Participant<S> {
     pub fn issue_commands(&mut self, context: &mut Context<S>, state: &JobState) {
         let own = context.get_incarnation();
         let (saved_epoch, now) = (state.get_saved_epoch(), context.clock.now);
-        self.saved_since
+        let outdated_save = (self.saved_since)
             .take_if(|(epoch, _)| *epoch != saved_epoch || state.phase != Phase::Running);
+        self.has_seen_save |= outdated_save.is_some() || state.phase != Phase::Running;
         self.saved_since.get_or_insert((saved_epoch, now));
         let stripe_index = state.get_working_stripe_index(own);
         if std::mem::replace(&mut self.stripe_index, stripe_index) != stripe_index {

@@ -87,6 +87,9 @@ impl<S: Clone> Participant<S> {
             self.signal_count = 0;
             self.lost_time =
                 self.saved_since.map_or(Duration::ZERO, |(_, time)| context.clock.now - time);
+            if !self.has_seen_save {
+                self.lost_time = self.lost_time.max(state.get_unsaved_interval());
+            }
             context.push_action(Action::Rank(RankCommand::StartGeneration(GenerationPlan {
                 generation,
                 worker_index,
