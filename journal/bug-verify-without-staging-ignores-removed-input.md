@@ -1,0 +1,29 @@
+# Verify without staging ignores removed input
+
+## Found by
+
+Tester of fixes.
+
+## Symptom
+
+verify-ignores-removed-input with --no-stage-relative-paths: a remainder where the two fixes meet.
+
+Expected: Status 1 and the name. Got 'OK: the program restores exactly', for the wrong removed input and for the wrong
+empty directory.
+
+Frequency: 4 of 4; control 0 of 1. The case exits 0 on 4d09dfa5 and test-core, where the runs change the real launch
+directory, so that a later run's unlink or mkdir should fail by accident..
+
+## Cause
+
+verify/src/launch_copy.rs, move_changed_entries: a missing entry is only copied again, and a new directory is deleted,
+so compare/entries.rs sees neither, nor a directory's mode.
+
+## Fix
+
+Open. The finder proposes: In finish_run, record the missing entries for compare_removals, and create the new
+directories with their modes below (launch).
+
+## Test
+
+Case `verify-without-staging-ignores-removed-input`, which is expected to fail.
