@@ -21,9 +21,16 @@ node against a job-wide value (inferred). The launcher also keeps waiting after 
 
 ## Fix
 
-Open. The finder proposes: Not tried: request `--gpus=N` for a step of one node. End the start when an agent's step is
-refused.
+A step requests the total of its nodes with `--gpus`. On Slurm 22.05 with `--nodes=3 --gpus=4`, a step on the node with
+two GPUs is refused with `--gres=gpu:2`, `--gpus-per-task=2` or no option, and starts with `--gpus=2`. That also starts
+in an exclusive job, which has more GPUs than it has requested.
+
+The launcher still waits for the start timeout after Slurm has refused the step of one agent.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `slurm-uneven-gpus-refuse-agent-step`, which is expected to fail.
+Case `slurm-uneven-gpus-refuse-agent-step`.

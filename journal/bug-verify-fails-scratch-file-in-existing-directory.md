@@ -21,9 +21,13 @@ in the run's output directory, where it stays empty. A run without that epoch ne
 
 ## Fix
 
-Open. The finder proposes: Treat a directory that a run's output lacks as the input directory of that name, with its
-mode, unless the run has removed that.
+A directory that only some runs have published is no difference if it is an input directory; its removal is compared
+separately. Its mode is compared only if all runs have published it.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `verify-fails-scratch-file-in-existing-directory`, which is expected to fail.
+Case `verify-fails-scratch-file-in-existing-directory`.

@@ -21,9 +21,13 @@ so compare/entries.rs sees neither, nor a directory's mode.
 
 ## Fix
 
-Open. The finder proposes: In finish_run, record the missing entries for compare_removals, and create the new
-directories with their modes below (launch).
+`finish_run` lists the copies that a run has removed, and moves its new directories to the run's output. `list_removals`
+merges that list with the tombstones of a staged run.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `verify-without-staging-ignores-removed-input`, which is expected to fail.
+Case `verify-without-staging-ignores-removed-input`.

@@ -52,11 +52,13 @@ pub(crate) fn is_gpu_variable(name: &std::ffi::OsStr) -> bool {
     matches_any(name, REQUEST_VARIABLES) || matches_any(name, BINDING_VARIABLES)
 }
 
-/// Returns the option of `srun` for the GPUs that each of `node_names` has, unless a step inherits them.
+/// Returns the option of `srun` for all GPUs that the job has on `node_names`, unless a step inherits them.
 pub(crate) fn format_gpu_option(node_names: &[String]) -> Option<String> {
-    Some(match node_names.iter().filter_map(|name| GPU_COUNTS.get(name)).min()? {
+    let counts = Vec::from_iter(node_names.iter().filter_map(|name| GPU_COUNTS.get(name).copied()));
+    Some(match counts.iter().min()? {
         0 => "--gres=none".into(),
-        count => format!("--gres=gpu:{count}"),
+        // Slurm refuses a count per node that exceeds the job's requested total divided among its nodes.
+        _ => format!("--gpus={}", counts.iter().sum::<u32>()),
     })
 }
 

@@ -5,8 +5,10 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::ffi::OsStr;
 use std::fs::{self, Metadata, Permissions};
 use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
@@ -16,11 +18,11 @@ use respare_publisher::directory::{HIDDEN_DIRECTORY, OWNER_PERMISSIONS, remove_t
 use respare_publisher::error::IoTolerance;
 use rustix::fs::{Access, access, statvfs};
 
-use crate::outside_files::OUTSIDE_DIRECTORY_NAME;
+use crate::outside_files::get_outside_name;
 
 const ROOT_NAME: &str = "launch";
 /// The directory in a run's output with the files that it wrote in the copy.
-const LAUNCH_DIRECTORY_NAME: &str = "(launch)";
+pub(crate) const LAUNCH_DIRECTORY_NAME: &str = "(launch)";
 
 /// The inode number, the length, and the times of the last write and of the last change.
 type EntryState = (u64, u64, [i64; 4]);
@@ -169,20 +171,24 @@ impl LaunchCopy {
         if let Some(state) = state.filter(is_unchanged) {
             unchanged.insert(path.into(), state);
             return Ok(());
-        } else if entry.is_dir() {
+        }
+        let target = output_directory.join(self.get_output_name(path));
+        if entry.is_dir() {
             unchanged.retain(|other, _| !other.starts_with(path));
+            fs::create_dir_all(&target)?;
+            fs::set_permissions(target, Permissions::from_mode(entry.mode() | OWNER_PERMISSIONS))?;
             return fs::remove_dir_all(&copy);
         }
-        let target = match path.strip_prefix(&self.launch_directory) {
-            Ok(name) => output_directory.join(LAUNCH_DIRECTORY_NAME).join(name),
-            Err(_) => output_directory
-                .join(OUTSIDE_DIRECTORY_NAME)
-                .iter()
-                .chain(path.iter().skip(1))
-                .collect(),
-        };
         fs::create_dir_all(target.parent().unwrap_or(&target))?;
         fs::rename(copy, target)
+    }
+
+    /// Returns the name that the copy of `path` has in the output of a run.
+    fn get_output_name(&self, path: &Path) -> PathBuf {
+        match path.strip_prefix(&self.launch_directory) {
+            Ok(name) => Path::new(LAUNCH_DIRECTORY_NAME).join(name),
+            Err(_) => get_outside_name(path),
+        }
     }
 
     /// Moves the files that a run has written to its `output_directory`, and prepares the copy for the next.
@@ -191,9 +197,29 @@ impl LaunchCopy {
         self.move_changed_entries("/".as_ref(), output_directory, &mut unchanged).with_context(
             || format!("cannot collect the files in {}", self.get_path().display()),
         )?;
-        self.entries.replace(unchanged);
+        let mut previous_entries = self.entries.replace(unchanged);
+        previous_entries.retain(|path, _| !self.entries.borrow().contains_key(path));
+        let names = previous_entries.keys().map(|path| self.get_output_name(path).into_os_string());
+        let path = get_removal_list_path(output_directory);
+        fs::create_dir_all(output_directory.join(HIDDEN_DIRECTORY))
+            .and_then(|()| fs::write(&path, Vec::from_iter(names).join("\0".as_ref()).as_bytes()))
+            .with_context(|| format!("cannot write {}", path.display()))?;
         self.add_missing_entries()
     }
+}
+
+fn get_removal_list_path(output_directory: &Path) -> PathBuf {
+    output_directory.join(HIDDEN_DIRECTORY).join("removed-copies")
+}
+
+/// Returns the output names of the copies that the run with `output_directory` has removed or replaced.
+pub(crate) fn list_removed_copies(output_directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let path = get_removal_list_path(output_directory);
+    let bytes = fs::read(&path).tolerate(ErrorKind::NotFound);
+    let bytes =
+        bytes.with_context(|| format!("cannot read {}", path.display()))?.unwrap_or_default();
+    let names = bytes.split(|&byte| byte == 0).filter(|name| !name.is_empty());
+    Ok(names.map(|name| OsStr::from_bytes(name).into()).collect())
 }
 
 impl Drop for LaunchCopy {

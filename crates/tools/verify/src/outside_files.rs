@@ -20,6 +20,11 @@ pub const WRITE_LOG_VARIABLE: &str = "RESPARE_WRITE_LOG";
 /// The directory in a run's output with the files that it wrote outside the launch directory.
 pub const OUTSIDE_DIRECTORY_NAME: &str = "(outside)";
 
+/// Returns the name that the absolute `path` has in the output of a run.
+pub(crate) fn get_outside_name(path: &Path) -> PathBuf {
+    Path::new(OUTSIDE_DIRECTORY_NAME).iter().chain(path.iter().skip(1)).collect()
+}
+
 /// Lets a job publish all of its files in `output_directory`, wherever the program writes them. So every
 /// run has the same inputs, and none changes the user's files.
 pub fn start_capture(output_directory: &Path) -> anyhow::Result<()> {

@@ -6,13 +6,13 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use respare_publisher::directory::{HIDDEN_DIRECTORY, OutputDirectory, find_metadata};
-use respare_publisher::name::OutputName;
 use respare_types::JobId;
 use walkdir::WalkDir;
 
 use super::result::Comparison;
 use super::{Filter, compare_modes, require_all};
-use crate::outside_files::OUTSIDE_DIRECTORY_NAME;
+use crate::launch_copy::{LAUNCH_DIRECTORY_NAME, list_removed_copies};
+use crate::outside_files::{OUTSIDE_DIRECTORY_NAME, get_outside_name};
 
 struct Directory {
     mode: u32,
@@ -36,6 +36,14 @@ fn list_directories(root: &Path) -> anyhow::Result<BTreeMap<PathBuf, Directory>>
     Ok(directories)
 }
 
+/// Returns the path of the input that the output `name` hides. The runs start in the current directory.
+fn get_input_path(name: &Path) -> PathBuf {
+    match name.strip_prefix(OUTSIDE_DIRECTORY_NAME) {
+        Ok(rest) => Path::new("/").join(rest),
+        Err(_) => Path::new(".").join(name.strip_prefix(LAUNCH_DIRECTORY_NAME).unwrap_or(name)),
+    }
+}
+
 pub(super) fn compare_directories(
     output_directories: &[&Path],
     filter: &Filter,
@@ -46,9 +54,11 @@ pub(super) fn compare_directories(
     for name in BTreeSet::from_iter(runs.iter().flat_map(BTreeMap::keys)) {
         let label = format!("the directory {}", name.display());
         let versions = Vec::from_iter(runs.iter().map(|directories| directories.get(name)));
-        // The entries of a directory stand for its existence, and can be excluded.
+        // The entries of a directory stand for its existence, and can be excluded. An input directory is
+        // published only if an epoch finds a change in it.
         let is_implied = versions.iter().any(Option::is_none)
-            && versions.iter().flatten().all(|directory| !directory.is_empty);
+            && (versions.iter().flatten().all(|directory| !directory.is_empty)
+                || get_input_path(name).is_dir());
         if is_implied {
             continue;
         }
@@ -61,37 +71,38 @@ pub(super) fn compare_directories(
     Ok(())
 }
 
+/// Returns the output names of the inputs that a run has removed, and perhaps created again.
+fn list_removals(output_directory: &Path) -> anyhow::Result<BTreeSet<PathBuf>> {
+    // The records of jobs that have ended do not depend on the id.
+    let names = OutputDirectory::new(output_directory, JobId(0)).list_removed_inputs()?;
+    let names = names.iter().map(|name| match name.is_outside() {
+        true => get_outside_name(name.as_path()),
+        false => name.as_path().into(),
+    });
+    Ok(names.chain(list_removed_copies(output_directory)?).collect())
+}
+
 pub(super) fn compare_removals(
     output_directories: &[&Path],
     filter: &Filter,
     comparison: &mut Comparison,
 ) -> anyhow::Result<()> {
-    let mut runs = Vec::new();
-    for path in output_directories {
-        // The records of jobs that have ended do not depend on the id.
-        let names = OutputDirectory::new(path, JobId(0)).list_removed_inputs()?;
-        runs.push((BTreeSet::from_iter(names), path));
-    }
-    for name in BTreeSet::from_iter(runs.iter().flat_map(|(names, _)| names)) {
-        let path = match name.as_path().strip_prefix("/") {
-            Ok(rest) => Path::new(OUTSIDE_DIRECTORY_NAME).join(rest),
-            Err(_) => name.as_path().into(),
-        };
-        let label = format!("the removal of {}", path.display());
-        if filter.excludes_file(&path) {
-            comparison.excluded.push(label);
-            continue;
-        }
-        // Which of these names have a tombstone depends on where the epochs fall.
-        let ancestors = std::iter::successors(Some(name.clone()), OutputName::get_parent);
-        let ancestors = Vec::from_iter(ancestors);
+    let runs = output_directories.iter().map(|directory| list_removals(directory));
+    let runs = runs.collect::<anyhow::Result<Vec<_>>>()?;
+    for name in BTreeSet::from_iter(runs.iter().flatten()) {
         let mut removals = Vec::new();
-        for (names, directory) in &runs {
-            let is_removed = ancestors.iter().any(|ancestor| names.contains(ancestor))
-                && find_metadata(&directory.join(&path))?.is_none();
+        for (names, directory) in runs.iter().zip(output_directories) {
+            // Which of these names have a tombstone depends on where the epochs fall.
+            let is_removed = name.ancestors().any(|ancestor| names.contains(ancestor))
+                && find_metadata(&directory.join(name))?.is_none();
             removals.push(is_removed.then_some(()));
         }
-        require_all(&label, removals, comparison);
+        let label = format!("the removal of {}", name.display());
+        if !filter.excludes_file(name) {
+            require_all(&label, removals, comparison);
+        } else if removals.iter().any(Option::is_some) {
+            comparison.excluded.push(label);
+        }
     }
     Ok(())
 }
