@@ -11,23 +11,29 @@ use crate::AddressUsage;
 use crate::mapping::get_mapped_bytes;
 use crate::pool::count_buffer_bytes;
 
-/// The files of a cgroup's limit and usage, and the prefix of the statistics that include its
-/// descendants, in versions 2 and 1.
-const FILE_NAMES: [[&str; 3]; 2] = [
-    ["memory.max", "memory.current", ""],
-    ["memory.limit_in_bytes", "memory.usage_in_bytes", "total_"],
+/// The files of a cgroup's limit and usage, the prefix of the statistics that include its
+/// descendants, and the statistic of its page cache, in versions 2 and 1.
+const FILE_NAMES: [[&str; 4]; 2] = [
+    ["memory.max", "memory.current", "", "file "],
+    ["memory.limit_in_bytes", "memory.usage_in_bytes", "total_", "cache "],
 ];
 
 /// Returns the smallest of the host's `MemAvailable` and the headroom of every enclosing cgroup.
+///
+/// Anonymous pages stay on the kernel's lists of file pages after `MADV_FREE`, even once they are written
+/// again. So those lists count only up to the size of the page cache.
 pub fn read_available_memory_bytes() -> io::Result<u64> {
     static DIRECTORIES: LazyLock<Vec<PathBuf>> = LazyLock::new(|| {
         let tables =
             Process::myself().and_then(|process| Ok((process.cgroups()?, process.mountinfo()?)));
         tables.map_or(Vec::new(), |(cgroups, mounts)| list_cgroup_directories(&cgroups, &mounts))
     });
-    let host_bytes = Meminfo::current().map_err(io::Error::other)?.mem_available;
+    let host = Meminfo::current().map_err(io::Error::other)?;
     let host_bytes =
-        host_bytes.ok_or_else(|| io::Error::other("/proc/meminfo lacks MemAvailable"))?;
+        host.mem_available.ok_or_else(|| io::Error::other("/proc/meminfo lacks MemAvailable"))?;
+    let list_bytes = host.active_file.unwrap_or(0) + host.inactive_file.unwrap_or(0);
+    let cache_bytes = (host.cached + host.buffers).saturating_sub(host.shmem.unwrap_or(0));
+    let host_bytes = host_bytes.saturating_sub(list_bytes.saturating_sub(cache_bytes));
     Ok(DIRECTORIES.iter().filter_map(|path| read_cgroup_headroom(path)).fold(host_bytes, u64::min))
 }
 
@@ -90,7 +96,7 @@ fn list_cgroup_directories(cgroups: &ProcessCGroups, mounts: &MountInfos) -> Vec
 /// Returns `None` for a cgroup without a memory limit. The page cache counts as available.
 fn read_cgroup_headroom(directory: &Path) -> Option<u64> {
     let read_file = |name| fs::read_to_string(directory.join(name)).ok();
-    FILE_NAMES.into_iter().find_map(|[limit_name, usage_name, prefix]| {
+    FILE_NAMES.into_iter().find_map(|[limit_name, usage_name, prefix, cache_name]| {
         let limit_bytes: u64 = read_file(limit_name)?.trim().parse().ok()?;
         let used_bytes: u64 = read_file(usage_name)?.trim().parse().ok()?;
         let statistics = read_file("memory.stat")?;
@@ -98,7 +104,10 @@ fn read_cgroup_headroom(directory: &Path) -> Option<u64> {
             let mut lines = statistics.lines();
             lines.find_map(|line| line.strip_prefix(prefix)?.strip_prefix(name))?.parse().ok()
         };
-        let cache_bytes = parse_statistic("active_file ")? + parse_statistic("inactive_file ")?;
+        let list_bytes = parse_statistic("active_file ")? + parse_statistic("inactive_file ")?;
+        let shared_bytes = parse_statistic("shmem ").unwrap_or(0);
+        let cache_bytes = parse_statistic(cache_name)
+            .map_or(list_bytes, |bytes| list_bytes.min(bytes.saturating_sub(shared_bytes)));
         Some((limit_bytes + cache_bytes).saturating_sub(used_bytes))
     })
 }
@@ -147,5 +156,15 @@ mod tests {
             ("memory.stat", "inactive_file 20\nactive_file 3\n"),
         ];
         assert_eq!(list_headrooms("0::/job/step\n", "/", "cgroup2 cgroup2 rw", files), [623]);
+    }
+
+    #[test]
+    fn reused_lazily_freed_pages_are_not_available() {
+        let files = [
+            ("memory.max", "1000\n"),
+            ("memory.current", "400\n"),
+            ("memory.stat", "file 57\nfile_mapped 9\nshmem 50\ninactive_file 200\nactive_file 3\n"),
+        ];
+        assert_eq!(list_headrooms("0::/job/step\n", "/", "cgroup2 cgroup2 rw", files), [607]);
     }
 }

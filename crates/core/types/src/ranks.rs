@@ -220,7 +220,8 @@ pub enum RankEvent<S> {
     /// or a thread panicked. Another node replaces it and its agent exits with status 2. If its
     /// stripe cannot lose it, the job ends with status 2 and this reason. Valid in any role.
     NodeFault(String),
-    /// The state does not fit this node. The next `SnapshotReady` ends that.
+    /// The state does not fit this node. The next `SnapshotReady` ends that, or after a commit the
+    /// end of the copy.
     MemoryExceeded(MemoryShortage),
     /// Another job waits until this one has published its files.
     EpochRequested,

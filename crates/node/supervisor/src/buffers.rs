@@ -2,7 +2,7 @@
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, LazyLock, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use respare_shard::{
@@ -10,8 +10,9 @@ use respare_shard::{
     wait_for_background_drops, wait_for_superseded_shards,
 };
 use respare_types::Rank;
-use respare_types::ranks::CheckpointMode;
+use respare_types::ranks::{CheckpointMode, MemoryShortage, RankEvent};
 
+use crate::SupervisorConfig;
 use crate::event_loop::Input;
 use crate::generation::Worker;
 
@@ -135,8 +136,9 @@ impl Worker {
     }
 
     /// Turns the memory of the superseded shard into the buffers of a blocking epoch that is saved.
-    /// All that shrinks or is freed does so before anything grows.
-    pub(crate) fn request_commit_buffers(&mut self) {
+    /// All that shrinks or is freed does so before anything grows. Failed allocations are retried for as
+    /// long as `token` has a strong reference.
+    pub(crate) fn request_commit_buffers(&mut self, token: &Weak<()>) {
         let lengths = (0..self.ranks.len()).map(|index| self.get_copy_length(index));
         let requests = Vec::from_iter(lengths.zip(self.ranks.iter().map(|rank| rank.rank)));
         self.ranks.iter_mut().for_each(|rank| rank.next_buffer = NextBuffer::Allocating);
@@ -153,10 +155,13 @@ impl Worker {
             }
             Mutex::new(pool.reclaim_idle(&all_requests))
         }));
-        let timeout = self.context.config.failure_timeout;
+        let SupervisorConfig { failure_timeout, unrecoverable_timeout, .. } = self.context.config;
         for (index, ((length, rank), ranges)) in requests.into_iter().zip(sparse_ranges).enumerate()
         {
             let (pool, reclaimed) = (self.context.pool.clone(), Arc::clone(&reclaimed));
+            let (token, on_event) = (token.clone(), Arc::clone(&self.context.on_event));
+            let (node, stderr_sink) =
+                (self.context.config.node, self.context.config.stderr_sink.clone());
             self.context.run_blocking(move || {
                 let buffer = reclaimed.lock().expect("no holder panics")[index].take();
                 let started_at = Instant::now();
@@ -169,7 +174,23 @@ impl Worker {
                     None => allocate_buffer(),
                 };
                 // The memory was available just before the commit, and a failure costs the shard.
-                while result.is_err() && started_at.elapsed() < timeout {
+                // The coordinator replaces this node for the shortage only if the job can lose it.
+                let mut has_reported_shortage = false;
+                while let Err(error) = &result
+                    && token.strong_count() > 0
+                    && started_at.elapsed() < unrecoverable_timeout
+                {
+                    if started_at.elapsed() >= failure_timeout
+                        && !std::mem::replace(&mut has_reported_shortage, true)
+                    {
+                        let reason = format!("not enough memory for the snapshot of rank {rank}: {error}");
+                        stderr_sink(format!(
+                            "respare: WARNING: the ranks wait until this node has memory or is replaced, for \
+                             up to --unrecoverable-timeout: node {node}: {reason}"
+                        ));
+                        let shortage = MemoryShortage { required_bytes: 0, is_fatal: false, reason };
+                        on_event(RankEvent::MemoryExceeded(shortage));
+                    }
                     std::thread::sleep(COMMIT_RETRY_INTERVAL);
                     result = allocate_buffer();
                 }

@@ -274,6 +274,7 @@ impl Worker {
                 self.store_job_launches(launches);
             }
             TaskResult::SnapshotsDescribed(epoch) => self.pause_progress(epoch),
+            TaskResult::SnapshotsCopied(epoch) => self.release_copied_ranks(epoch),
             TaskResult::Sharing(result) => self.handle_sharing_result(result),
             TaskResult::GrowthSampleDue => self.sample_growth(),
             TaskResult::AllWorkersWaited => self.confirm_waiting(),

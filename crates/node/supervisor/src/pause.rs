@@ -25,14 +25,22 @@ impl Worker {
     /// Stopped processes stay so until the rollback, except the ranks on whose copy the saved shard
     /// may depend. Those never leave their cut.
     pub(crate) fn end_pause(&mut self) {
-        if self.checkpoints.was_paused && self.is_shard_in_live_memory() {
-            let indexes = (0..self.ranks.len()).filter(|&index| self.is_held_by_epoch(index));
-            let processes = indexes.flat_map(|index| &self.ranks[index].process);
-            let processes = processes.filter(|process| !process.is_gone());
-            let pids = processes.flat_map(|process| Pid::from_raw(process.get_rank_pid() as i32));
-            pids.for_each(continue_process);
-        }
+        let indexes = (0..self.ranks.len())
+            .filter(|&index| self.checkpoints.was_paused && self.is_needed_for_copy(index));
+        indexes.for_each(|index| self.continue_rank(index));
         self.repeat_disturbed_restore();
+    }
+
+    /// Returns whether the rank's memory can be the only copy of its part of a saved shard.
+    pub(crate) fn is_needed_for_copy(&self, index: usize) -> bool {
+        self.is_shard_in_live_memory() && self.is_held_by_epoch(index)
+    }
+
+    /// Sends SIGCONT to the rank itself, and not to its wrapper.
+    pub(crate) fn continue_rank(&self, index: usize) {
+        let processes = self.ranks[index].process.iter().filter(|process| !process.is_gone());
+        let pids = processes.flat_map(|process| Pid::from_raw(process.get_rank_pid() as i32));
+        pids.for_each(continue_process);
     }
 
     /// Call it periodically, because the end of the program clears a reported failure.

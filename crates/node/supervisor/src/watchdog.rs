@@ -142,7 +142,10 @@ impl Worker {
 
     fn observe_rank(&mut self, index: usize, elapsed: Duration) {
         let is_held = self.is_held_by_epoch(index);
-        let is_step_timed = self.watchdog.is_job_computing && !self.is_choosing_cut();
+        let is_needed_for_copy = self.is_needed_for_copy(index);
+        let is_step_timed = self.watchdog.is_job_computing
+            && !self.is_choosing_cut()
+            && !self.checkpoints.was_paused;
         let rank = &mut self.ranks[index];
         let Some(process) = &rank.process else { return };
         let is_awaiting_restore = rank.stage == Stage::Initializing
@@ -178,7 +181,11 @@ impl Worker {
         accumulate(&mut activity.exited_time, has_exited);
         let pids = [process.pid, process.get_rank_pid()];
         let pids = &pids[..if pids[0] == pids[1] { 1 } else { 2 }];
-        let is_stopped = is_idle && !has_exited && pids.iter().copied().any(is_process_stopped);
+        // After a pause the agent itself keeps the ranks stopped until their rollback.
+        let is_stopped = is_idle
+            && !has_exited
+            && (!self.checkpoints.was_paused || is_needed_for_copy)
+            && pids.iter().copied().any(is_process_stopped);
         accumulate(&mut activity.stopped_time, is_stopped);
         if let Some((_, time)) = &mut activity.broken_channel {
             *time += elapsed;
@@ -187,12 +194,18 @@ impl Worker {
 
     fn enforce_timeouts(&mut self, index: usize) {
         let SupervisorConfig { failure_timeout, step_timeout, .. } = self.context.config;
+        let is_needed_for_copy = self.is_needed_for_copy(index);
         let rank = &mut self.ranks[index];
         let (Some(process), activity) = (&mut rank.process, &mut rank.activity) else { return };
         let rollback_timeout =
             (ROLLBACK_TIMEOUT_FACTOR * failure_timeout).min(step_timeout.unwrap_or(Duration::MAX));
         if activity.has_disconnect_timed_out() {
             self.classify_exit(index);
+        } else if activity.stopped_time >= failure_timeout && is_needed_for_copy {
+            // A stopped wrapper does not delay the copy, and is killed afterwards.
+            if is_process_stopped(process.get_rank_pid()) {
+                self.continue_rank(index);
+            }
         } else if activity.stopped_time >= failure_timeout {
             process.kill();
             let description = format!("was stopped for {failure_timeout:?} and has been killed");

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use respare_shard::{Shard, Storage, read_max_buffer_bytes};
+use respare_shard::{Part, Shard, Storage, read_max_buffer_bytes};
 use respare_types::transfer::TransferError;
 
 use crate::stream::Result;
@@ -14,15 +14,19 @@ use crate::stream::Result;
 const MARGIN_DIVISOR: u64 = 32;
 const MIN_MARGIN_BYTES: u64 = 4 << 20;
 
+fn is_live(part: &Part) -> bool {
+    matches!(part.get_storage(), Storage::Live(_))
+}
+
+pub fn has_live_parts(shard: &Shard) -> bool {
+    shard.get_parts().iter().any(is_live)
+}
+
 /// Fails unless the live parts of `shard` can be copied beside the new `pieces`, once all other
 /// buffers are freed.
 pub fn check_commit_memory(shard: &Shard, pieces: &[Arc<Shard>]) -> Result<()> {
-    let parts = shard.get_parts().iter();
-    let live_parts = parts.filter(|part| matches!(part.get_storage(), Storage::Live(_)));
+    let live_parts = shard.get_parts().iter().filter(|part| is_live(part));
     let live_bytes: u64 = live_parts.map(|part| part.count_stored_bytes() as u64).sum();
-    if live_bytes == 0 {
-        return Ok(());
-    }
     let piece_bytes: u64 = pieces.iter().map(|piece| piece.get_length() as u64).sum();
     let buffer_bytes = live_bytes + piece_bytes;
     let required_bytes = buffer_bytes + MIN_MARGIN_BYTES.max(live_bytes / MARGIN_DIVISOR);

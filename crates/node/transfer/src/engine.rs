@@ -19,7 +19,7 @@ use tokio::task::coop::consume_budget;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::clock::JobClock;
-use crate::commit_memory::check_commit_memory;
+use crate::commit_memory::{check_commit_memory, has_live_parts};
 use crate::connections::Connections;
 use crate::lane_thread::CpuSelector;
 use crate::layout::IndexedShard;
@@ -217,7 +217,9 @@ impl Resources {
                     run_transfer(self, &self.pool, max_rate, &request, &mut lanes).await?
                 }
             };
-            if let Some(shard) = &request.local_shard {
+            if let Some(shard) = request.local_shard.as_ref().filter(|it| has_live_parts(it)) {
+                // A change of the live memory costs only this epoch now, but the shard after the commit.
+                self.verify_shard(Arc::clone(shard), &mut lanes).await?;
                 check_commit_memory(shard, &completion.pieces)?;
             }
             Ok(completion)

@@ -5,6 +5,7 @@ use std::ops::Range;
 use respare_coding::{
     PackingIndex, PageList, SegmentHasher, SegmentTable, SlotOffer, gather_into_slots,
 };
+use respare_output_client::lazy_pages::discard_lazily_freed_pages;
 use respare_rank_ipc::{ImageTrailer, LiveSnapshot, MonotonicTime, RankMessage};
 
 use crate::memory::CapturedMemory;
@@ -32,6 +33,7 @@ impl<'a> ImageBytes<'a> {
         share_pages: impl FnOnce(&mut PackingIndex),
         started_at: MonotonicTime,
     ) -> RankMessage {
+        discard_lazily_freed_pages();
         let (pages, mut hasher) =
             (PageList::new(self.memory.iterate_pieces()), SegmentHasher::default());
         if may_pack && pages.is_packable() {

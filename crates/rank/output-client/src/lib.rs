@@ -4,6 +4,7 @@ mod agent;
 mod client;
 pub mod file_lock;
 mod flush;
+pub mod lazy_pages;
 pub mod maps;
 pub mod name;
 pub mod open_files;

@@ -5,6 +5,7 @@ use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 
+use respare_output_client::lazy_pages::discard_lazily_freed_pages;
 use respare_output_client::regions::{RegionsOutput, encode_changed_names};
 use respare_rank_ipc::{
     AgentAddress, CallArrival, Greeting, MappingCache, MonotonicTime, RankMessage, RegionTable,
@@ -14,6 +15,7 @@ use respare_types::ranks::MessageCount;
 use respare_types::{Generation, Step};
 
 use crate::agent_link::AgentLink;
+use crate::deferred_signals::DeferredSignals;
 use crate::snapshot::{LiveState, RegionView, match_regions, scatter_regions};
 use crate::{Error, Result};
 
@@ -300,10 +302,13 @@ impl ProtectedRank {
 
     /// Executes the supervisor's requests until the program can continue.
     fn serve_requests(&mut self, state: &LiveState<'_>) -> Result<()> {
+        // In blocking mode the regions are the snapshot until `Continue`, so no handler may change them.
+        let mut deferred_signals = None;
         loop {
             match self.link.wait_for_reply()? {
                 (SupervisorMessage::Continue { is_stop_requested }, _) => {
                     self.timeline.is_stop_requested |= is_stop_requested;
+                    drop(deferred_signals);
                     return self.leave_cut();
                 }
                 (SupervisorMessage::WriteRestartFiles { directory }, _) => {
@@ -337,14 +342,20 @@ impl ProtectedRank {
                         return self.leave_cut();
                     }
                 }
-                (SupervisorMessage::DescribeSnapshot { epoch }, _) => {
+                (
+                    request @ (SupervisorMessage::DescribeSnapshot { epoch }
+                    | SupervisorMessage::DescribePackedSnapshot { epoch }),
+                    _,
+                ) => {
+                    deferred_signals.get_or_insert_with(DeferredSignals::start);
                     self.output.mark_cut(epoch).map_err(Error::wrap_io(STAGE_OUTPUT))?;
-                    self.link
-                        .send(&RankMessage::SnapshotDescribed(state.describe_live_memory()))?;
-                }
-                (SupervisorMessage::DescribePackedSnapshot { epoch }, _) => {
-                    self.output.mark_cut(epoch).map_err(Error::wrap_io(STAGE_OUTPUT))?;
-                    self.link.send(&state.describe_packed_memory())?;
+                    discard_lazily_freed_pages();
+                    self.link.send(&match request {
+                        SupervisorMessage::DescribeSnapshot { .. } => {
+                            RankMessage::SnapshotDescribed(state.describe_live_memory())
+                        }
+                        _ => state.describe_packed_memory(),
+                    })?;
                 }
                 (message, _) => unreachable!("{message:?} is no answer in a checkpoint call"),
             }

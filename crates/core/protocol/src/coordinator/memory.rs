@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use respare_types::Incarnation;
 use respare_types::event::{Outcome, Role};
 use respare_types::ranks::MemoryShortage;
 use respare_types::signal::JobSignal;
@@ -21,6 +22,10 @@ impl Coordinator {
         state.get_workers().find_map(|worker| {
             let report = self.get_report(worker)?;
             let shortage = report.memory_shortage.as_ref()?;
+            // No cut precedes the publication, so this concerns the copy after a blocking commit.
+            if !self.has_published(state, worker) {
+                return self.decide_delayed_copy(view, worker, shortage);
+            }
             if self.can_replacement_help(state, report, shortage)
                 && let entry @ Entry::Fence { .. } =
                     self.decide_faulty_node(view, worker, &shortage.reason)?
@@ -40,6 +45,23 @@ impl Coordinator {
                 None => (!state.stop_requested).then_some(Entry::RequestStop),
             }
         })
+    }
+
+    /// Replaces `worker`, whose ranks hold its saved shard, if the stripe can lose every worker that may
+    /// still have to copy. Otherwise the worker retries until its own timeout.
+    fn decide_delayed_copy(
+        &self,
+        view: View,
+        worker: Incarnation,
+        shortage: &MemoryShortage,
+    ) -> Option<Entry> {
+        let state = view.state;
+        let may_be_copying =
+            |node| state.members[&node].role == Role::Worker && !self.has_published(state, node);
+        let entry = self.decide_faulty_node(view, worker, &shortage.reason)?;
+        (matches!(entry, Entry::Fence { .. })
+            && state.can_lose(state.get_stripe_of(worker)?, may_be_copying))
+        .then_some(entry)
     }
 
     fn can_replacement_help(

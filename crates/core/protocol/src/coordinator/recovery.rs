@@ -323,7 +323,7 @@ impl Coordinator {
             .then_some(Entry::End(outcome))
     }
 
-    fn has_published(&self, state: &JobState, worker: Incarnation) -> bool {
+    pub(super) fn has_published(&self, state: &JobState, worker: Incarnation) -> bool {
         self.get_report(worker).is_some_and(|report| report.published == state.get_saved_epoch())
     }
 

@@ -1,12 +1,13 @@
 //! Ends an epoch that the log has saved.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use respare_shard::{Part, PartLabel, Storage};
 use respare_types::Epoch;
 use respare_types::ranks::{CheckpointMode, RankEvent};
 
-use super::{CutProgress, Phase};
+use super::{CutProgress, Phase, RankCut};
 use crate::generation::Worker;
 use crate::rank::Stage;
 use crate::sharing::HolderProgress;
@@ -25,7 +26,7 @@ impl Worker {
             let record = shard.find_part(&PartLabel::Output).expect("a shard has a record").clone();
             open.phase = Phase::Committing {
                 is_stop_requested,
-                has_requested_buffers: false,
+                allocation_token: None,
                 is_lost: false,
                 record,
             };
@@ -45,7 +46,7 @@ impl Worker {
 
     pub(crate) fn has_requested_commit_buffers(&self) -> bool {
         let phase = self.checkpoints.open.as_ref().map(|open| &open.phase);
-        matches!(phase, Some(Phase::Committing { has_requested_buffers: true, .. }))
+        matches!(phase, Some(Phase::Committing { allocation_token: Some(_), .. }))
     }
 
     /// Returns the length of the rank's next copy. That of a blocking epoch can be packed.
@@ -84,19 +85,20 @@ impl Worker {
     }
 
     /// No rank continues before all have copied. Otherwise its temporary memory could make another's
-    /// allocation fail, or the OOM killer end another, on all workers at once.
+    /// allocation fail, or the OOM killer end another, on all workers at once. `wait_for_copies` extends
+    /// this to the ranks of other workers.
     pub(super) fn advance_commit(&mut self) {
         let is_allocating = self.is_allocating();
-        let Phase::Committing { is_stop_requested, ref mut has_requested_buffers, .. } =
+        let Phase::Committing { is_stop_requested, ref mut allocation_token, .. } =
             self.get_open_epoch().phase
         else {
             return;
         };
-        if !*has_requested_buffers {
+        if allocation_token.is_none() {
             // An allocation from before the commit holds memory that the snapshots may need.
             if !is_allocating {
-                *has_requested_buffers = true;
-                self.request_commit_buffers();
+                let token = Arc::downgrade(allocation_token.insert(Arc::default()));
+                self.request_commit_buffers(&token);
             }
             return;
         }
@@ -116,21 +118,26 @@ impl Worker {
         if !is_finished {
             return;
         }
-        (0..self.ranks.len()).for_each(|index| self.release_rank(index, is_stop_requested));
-        let open = self.checkpoints.open.take().expect("an epoch is open");
-        let Phase::Committing { is_lost, record, .. } = &open.phase else { return };
+        let open = self.checkpoints.open.as_mut().expect("an epoch is open");
+        let phase = std::mem::replace(&mut open.phase, Phase::Copied { is_stop_requested });
+        let Phase::Committing { is_lost, record, .. } = phase else { return };
         let epoch = open.epoch;
+        let shard = (!is_lost && !has_lost_rank)
+            .then(|| open.build_shard(record, self.checkpoints.saved_manifest.as_ref()));
+        // Only the shard may keep the snapshots in memory.
+        for cut in &mut open.ranks {
+            *cut = RankCut { progress: std::mem::take(&mut cut.progress), ..RankCut::default() };
+        }
         self.checkpoints.has_saved_shard = true;
         self.free_unused_buffers();
-        let event = match *is_lost || has_lost_rank {
-            true => RankEvent::ShardLost { epoch },
-            false => {
-                let manifest = self.checkpoints.saved_manifest.as_ref();
-                let shard = open.build_shard(record.clone(), manifest);
+        let event = match shard {
+            None => RankEvent::ShardLost { epoch },
+            Some(shard) => {
                 self.checkpoints.record_saved_shard(&shard);
                 RankEvent::SnapshotCommitted { epoch, shard }
             }
         };
         self.context.emit_event(event);
+        self.wait_for_copies(epoch);
     }
 }

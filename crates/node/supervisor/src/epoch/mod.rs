@@ -163,9 +163,14 @@ enum Phase {
     /// Blocking mode only: the ranks copy their live state.
     Committing {
         is_stop_requested: bool,
-        has_requested_buffers: bool,
+        /// Present once the buffers are requested. Failed allocations are retried until it is dropped.
+        allocation_token: Option<Arc<()>>,
         is_lost: bool,
         record: Part,
+    },
+    /// Blocking mode only: the local ranks have copied their state, and wait for those of other workers.
+    Copied {
+        is_stop_requested: bool,
     },
 }
 
@@ -229,7 +234,7 @@ impl Worker {
     /// Returns whether the open epoch waits for an allgather of the workers.
     pub(crate) fn is_in_exchange(&self) -> bool {
         let phase = self.checkpoints.open.as_ref().map(|open| &open.phase);
-        matches!(phase, Some(Phase::Agreeing { .. } | Phase::Sealing))
+        matches!(phase, Some(Phase::Agreeing { .. } | Phase::Sealing | Phase::Copied { .. }))
     }
 
     pub(crate) fn is_committing(&self) -> bool {

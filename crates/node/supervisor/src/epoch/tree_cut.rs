@@ -17,7 +17,9 @@ impl Worker {
     /// Returns the epoch whose output is not sealed yet.
     fn find_unsealed_epoch(&self) -> Option<respare_types::Epoch> {
         let open = self.checkpoints.open.as_ref()?;
-        (!matches!(open.phase, Phase::Ready(_) | Phase::Committing { .. })).then_some(open.epoch)
+        let is_sealed =
+            matches!(open.phase, Phase::Ready(_) | Phase::Committing { .. } | Phase::Copied { .. });
+        (!is_sealed).then_some(open.epoch)
     }
 
     /// `part` is `None` if the members of the rank have continued before the seal.

@@ -237,12 +237,13 @@ impl<S: Clone> Participant<S> {
                 if snapshot.epoch == epoch =>
             {
                 self.shards.insert((epoch, snapshot.shard_index), shard);
-                self.snapshot = None;
+                (self.snapshot, self.memory_shortage) = (None, None);
             }
             (RankEvent::ShardLost { epoch }, ..) => {
-                self.snapshot.take_if(|snapshot| {
+                let snapshot = self.snapshot.take_if(|snapshot| {
                     (snapshot.epoch, snapshot.stage) == (epoch, SnapshotStage::Committing)
                 });
+                self.memory_shortage.take_if(|_| snapshot.is_some());
                 let shard_index =
                     state.get_stripe_of(own).and_then(|stripe| stripe.get_worker_shard_index(own));
                 // The report can concern the predecessor of a shard that is rebuilt by now. If the
