@@ -132,6 +132,7 @@ pub enum Entry {
     },
     EndOutage {
         rolls_back: bool,
+        /// What an outage of the file system adds to `Counters::file_system_wait_time`.
         duration: Duration,
     },
     RequestStop,

@@ -2,11 +2,14 @@
 //!
 //! Successive jobs may use one output directory, so its claim alone does not refuse a second run.
 
+mod exit_check;
+
 use std::collections::HashMap;
 use std::io;
+use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -18,6 +21,8 @@ use respare_publisher::{OutputError, claim_output_directory};
 use respare_types::event::{OutageCause, Role};
 use respare_types::{Incarnation, JobId};
 
+pub(crate) use self::exit_check::ExitCheck;
+use self::exit_check::compute_lock_key;
 use crate::config::AgentConfig;
 use crate::earlier_job::get_voters_path;
 
@@ -35,7 +40,9 @@ pub(crate) struct Claimant {
     /// The jobs that had claimed `path` when this process started.
     earlier_jobs: Vec<JobId>,
     /// They keep other commands from taking the jobs of this process for killed.
-    locks: Arc<Mutex<HashMap<JobId, JobLock>>>,
+    locks: Arc<Mutex<HashMap<JobId, Arc<JobLock>>>>,
+    /// That of this agent's address.
+    lock_key: Arc<AtomicU64>,
     /// Whether this node has a role, for which the job could use another node.
     is_awaited: Arc<AtomicBool>,
     failure_timeout: Duration,
@@ -54,6 +61,7 @@ impl Claimant {
             unprotected_directories: config.unprotected_directories.clone(),
             earlier_jobs,
             locks: Arc::default(),
+            lock_key: Arc::default(),
             is_awaited: Arc::default(),
             failure_timeout: config.job.failure_timeout,
             unrecoverable_timeout: config.job.unrecoverable_timeout,
@@ -102,8 +110,9 @@ impl Claimant {
                 self.path.display()
             )));
         }
-        let lock = JobLock::acquire(&self.path, job, self.node_count)?;
-        self.locks.lock().expect("no claimant panics").insert(job, lock);
+        let key = self.lock_key.load(Relaxed);
+        let lock = JobLock::acquire_with_key(&self.path, job, self.node_count, key)?;
+        self.locks.lock().expect("no claimant panics").insert(job, Arc::new(lock));
         // The voters that an earlier agent of this host knew may all have been replaced.
         if get_voters_path(&self.path, job).exists() {
             revive_released_job(&self.path, job)?;
@@ -112,6 +121,17 @@ impl Claimant {
         // This process can pause for a whole job after the first check.
         self.check_other_jobs(job)?;
         token.and_then(|token| self.check_launch(job).map(|()| token))
+    }
+
+    /// Makes later claims show that the agent at `address` is alive, and returns the test of other agents.
+    pub fn create_exit_check(&self, address: SocketAddr) -> ExitCheck {
+        self.lock_key.store(compute_lock_key(address), Relaxed);
+        let locks = Arc::clone(&self.locks);
+        ExitCheck::new(move |key| {
+            let locks = Vec::from_iter(locks.lock().expect("no claimant panics").values().cloned());
+            // An error proves no exit.
+            locks.iter().any(|lock| lock.is_key_locked(key).unwrap_or(true))
+        })
     }
 
     /// Stops showing that this agent is alive.

@@ -20,6 +20,7 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use crate::claim::ExitCheck;
 use crate::inbox::{Inbox, Received};
 
 const QUEUE_CAPACITY: usize = 256;
@@ -47,12 +48,18 @@ pub(crate) struct ControlNetwork {
     dialer: Dialer,
     inbox: Inbox,
     failure_timeout: Duration,
+    exit_check: ExitCheck,
     queues: HashMap<Destination, mpsc::Sender<Vec<u8>>>,
 }
 
 impl ControlNetwork {
-    pub fn new(dialer: Dialer, inbox: Inbox, failure_timeout: Duration) -> Self {
-        Self { dialer, inbox, failure_timeout, queues: HashMap::new() }
+    pub fn new(
+        dialer: Dialer,
+        inbox: Inbox,
+        failure_timeout: Duration,
+        exit_check: ExitCheck,
+    ) -> Self {
+        Self { dialer, inbox, failure_timeout, exit_check, queues: HashMap::new() }
     }
 
     pub fn send_message(&mut self, destination: Destination, message: Message) -> io::Result<()> {
@@ -88,8 +95,14 @@ impl ControlNetwork {
         let (sender, queue) = mpsc::channel(QUEUE_CAPACITY);
         self.queues.insert(destination, sender);
         let (dialer, inbox) = (self.dialer.clone(), self.inbox.clone());
-        let link =
-            Link { dialer, inbox, destination, failure_timeout: self.failure_timeout, queue };
+        let link = Link {
+            dialer,
+            inbox,
+            destination,
+            failure_timeout: self.failure_timeout,
+            exit_check: self.exit_check.clone(),
+            queue,
+        };
         tokio::spawn(link.carry_messages(connection));
     }
 }
@@ -99,6 +112,7 @@ struct Link {
     inbox: Inbox,
     destination: Destination,
     failure_timeout: Duration,
+    exit_check: ExitCheck,
     queue: mpsc::Receiver<Vec<u8>>,
 }
 
@@ -158,6 +172,11 @@ impl Link {
                 Err(error) => error,
             };
             if error.is_peer_gone() {
+                if let (Destination::Peer(peer), ConnectError::Io(_)) = (self.destination, &error)
+                    && !self.exit_check.may_have_exited(peer, self.failure_timeout).await
+                {
+                    break;
+                }
                 self.inbox.deliver_input(Received::Input(match (self.destination, error) {
                     (Destination::Peer(peer), _) => Input::PeerGone(peer.incarnation),
                     (Destination::Address(address), ConnectError::Io(_)) => {
@@ -247,7 +266,8 @@ mod tests {
         tokio::spawn(endpoint.serve(move |accepted| drop(connection_sender.send(accepted))));
         let stream = peer_dialer.connect(dialer.get_local_peer(), Service::Control).await.unwrap();
         let (sender, inputs) = mpsc::unbounded_channel();
-        let mut network = ControlNetwork::new(dialer, Inbox(sender), FAILURE_TIMEOUT);
+        let mut network =
+            ControlNetwork::new(dialer, Inbox(sender), FAILURE_TIMEOUT, ExitCheck::new(|_| false));
         network.accept_connection(connections.recv().await.unwrap()).unwrap();
         (network, inputs, peer_dialer.get_local_peer(), stream)
     }

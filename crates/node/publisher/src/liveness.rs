@@ -1,6 +1,6 @@
 //! Tells a job that runs from one that was killed, so that the next job can use its directory.
 //!
-//! Every agent locks a random byte of `.respare/lock-JOB`, which the kernel releases when it dies. A
+//! Every agent locks its own byte of `.respare/lock-JOB`, which the kernel releases when it dies. A
 //! network file system may keep locks local to each host, so there the agents also touch that file.
 //! Its length is the number of nodes that the job was started with.
 
@@ -44,7 +44,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Shows that a job has a live agent, until it is dropped.
 pub struct JobLock {
-    _file: Arc<File>,
+    /// `None` if the file system has no locks.
+    file: Option<Arc<File>>,
     /// The heartbeat thread ends with it.
     _sender: mpsc::Sender<()>,
 }
@@ -72,6 +73,11 @@ fn run_lock_command(
         0 => Ok(lock),
         _ => Err(io::Error::last_os_error()),
     }
+}
+
+fn get_key_range(key: u64) -> Range<i64> {
+    let offset = (key % LOCK_RANGE.end as u64) as i64;
+    offset..offset + 1
 }
 
 fn find_lock(file: &File, range: &Range<i64>) -> io::Result<Option<libc::flock>> {
@@ -124,6 +130,18 @@ fn check_not_suspended(path: &Path, job_id: JobId, timeout: Duration) -> Result<
 impl JobLock {
     /// Call it before `job_id`, which has `node_count` nodes, claims the output directory or job directory `path`.
     pub fn acquire(path: &Path, job_id: JobId, node_count: u32) -> Result<Self> {
+        Self::acquire_with_key(path, job_id, node_count, rand::random())
+    }
+
+    /// Returns whether another agent holds a lock with `key`. `false` proves no exit, since locks can be
+    /// local to a host. It blocks while the file system does.
+    pub fn is_key_locked(&self, key: u64) -> io::Result<bool> {
+        let Some(file) = &self.file else { return Ok(false) };
+        Ok(find_lock(file, &get_key_range(key))?.is_some())
+    }
+
+    /// Like `acquire`. Other agents can test the lock by its `key`.
+    pub fn acquire_with_key(path: &Path, job_id: JobId, node_count: u32, key: u64) -> Result<Self> {
         let lock_path = get_lock_path(path, job_id);
         let open = || {
             fs::create_dir_all(lock_path.parent().unwrap_or(path))?;
@@ -137,11 +155,9 @@ impl JobLock {
         };
         let file =
             Arc::new(nfs::use_current_entry(&lock_path, open).context("create", &lock_path)?);
-        let offset = rand::random_range(LOCK_RANGE);
         // Whoever tests the lock gets the same error, and then relies on the heartbeat.
         let is_locked =
-            run_lock_command(&file, libc::F_OFD_SETLK, libc::F_RDLCK, &(offset..offset + 1))
-                .is_ok();
+            run_lock_command(&file, libc::F_OFD_SETLK, libc::F_RDLCK, &get_key_range(key)).is_ok();
         let (sender, receiver) = mpsc::channel();
         if !is_locked || is_shareable(path)? {
             let file = file.clone();
@@ -154,7 +170,7 @@ impl JobLock {
             let result = thread::Builder::new().name("heartbeat".into()).spawn(send_heartbeats);
             result.context("start the heartbeat of", &lock_path)?;
         }
-        Ok(Self { _file: file, _sender: sender })
+        Ok(Self { file: is_locked.then_some(file), _sender: sender })
     }
 }
 

@@ -11,6 +11,7 @@ use super::overload::OverloadMonitor;
 use super::reconnection::GracePeriod;
 use super::{ReceivedReport, View};
 use crate::entry::{Entry, FenceReason, Removal};
+use crate::state::Phase;
 use crate::{JobConfig, JobState};
 
 /// In timeouts: the silence that counts as a failure of an agent whose process is known to run.
@@ -36,10 +37,12 @@ pub(crate) struct Detector {
     broken_links: BTreeMap<Link, Duration>,
     /// For each stripe, since when it has had more unreachable members than it can lose.
     blocked_stripes: BTreeMap<usize, Duration>,
-    /// As of the last decision.
-    suspects: BTreeSet<Incarnation>,
     /// For each stripe, when that was last the case.
     last_blocked_at: BTreeMap<usize, Duration>,
+    /// As of the last decision.
+    suspects: BTreeSet<Incarnation>,
+    /// Since when each member has been a suspect, an end of a broken link, or faulty without a replacement.
+    unreachable_since: BTreeMap<Incarnation, Duration>,
     overload: OverloadMonitor,
     grace_period: GracePeriod,
     /// The failure timeout, extended under overload.
@@ -130,7 +133,10 @@ impl Detector {
         let suspects = self.find_suspects(view);
         self.suspects.clone_from(&suspects);
         let mut removals = Vec::new();
-        let mut blocked_stripes = BTreeSet::new();
+        let faulty_nodes = list_unreplaced_faulty_nodes(state, reports);
+        let mut blocked_stripes = BTreeSet::from_iter(
+            faulty_nodes.iter().filter_map(|node| Some(state.members[node].stripe? as usize)),
+        );
         let is_lost_extra_node =
             |node| suspects.contains(&node) && state.members[&node].role != Role::Worker;
         for &incarnation in &suspects {
@@ -168,6 +174,12 @@ impl Detector {
                 }
                 // A fenced voter stops voting at once, before the log can remove it from the group.
                 _ if state.voters.contains(&incarnation) && !state.has_quorum_without(is_lost) => {}
+                // A new leader suspects only its predecessor at first. The others may be lost too.
+                Some(stripe)
+                    if reason == FenceReason::Silent
+                        && !state.can_lose(&state.stripes[stripe], |holder| {
+                            is_lost(holder) || !reports.contains_key(&holder)
+                        }) => {}
                 // Nodes that were cut off together return together, a moment apart.
                 Some(stripe)
                     if reason == FenceReason::Silent && self.was_blocked_recently(stripe, view) => {
@@ -181,6 +193,10 @@ impl Detector {
             removals.extend(self.choose_link_end(view, reports, &suspects, &mut blocked_stripes));
         }
         self.last_blocked_at.extend(blocked_stripes.iter().map(|&stripe| (stripe, view.now)));
+        let link_ends = self.broken_links.keys().flat_map(|&(first, second)| [first, second]);
+        let nodes = suspects.iter().copied().chain(link_ends).chain(faulty_nodes);
+        let get_start = |node| *self.unreachable_since.get(&node).unwrap_or(&view.now);
+        self.unreachable_since = nodes.map(|node| (node, get_start(node))).collect();
         if let Some(end) = self.decide_loss(view, reports, &blocked_stripes) {
             return Some(end);
         }
@@ -189,8 +205,7 @@ impl Detector {
     }
 
     fn is_unreachable(&self, node: Incarnation) -> bool {
-        self.suspects.contains(&node)
-            || self.broken_links.keys().any(|link| node == link.0 || node == link.1)
+        self.unreachable_since.contains_key(&node)
     }
 
     /// Returns the unreachable members of the stripes that have had too many of them for `duration`.
@@ -312,27 +327,81 @@ impl Detector {
         reports: &BTreeMap<Incarnation, ReceivedReport>,
         blocked_stripes: &BTreeSet<usize>,
     ) -> Option<Entry> {
-        let spare_timeout = reports.values().find_map(|received| received.report.spare_timeout);
-        let is_pool_fixed = spare_timeout.is_none() && state.counters.last_spare_request == 0;
-        let request_timeout = spare_timeout.filter(|_| state.is_awaiting_replacement());
-        let timeout = state.config.unrecoverable_timeout.max(request_timeout.unwrap_or_default());
         self.blocked_stripes.retain(|stripe, _| blocked_stripes.contains(stripe));
+        blocked_stripes.iter().for_each(|&it| _ = self.blocked_stripes.entry(it).or_insert(now));
         // A firewall can also refuse connections, so the refusals must last.
         let has_exited = |holder| prober.has_exited(holder);
-        blocked_stripes.iter().find_map(|&stripe| {
-            let since = *self.blocked_stripes.entry(stripe).or_insert(now);
-            let cause = if !state.can_decode(&state.stripes[stripe], has_exited) {
+        // Such a spare is released once its links work, or lead only to unreachable members.
+        let has_withheld_spare = || {
+            state.members.iter().any(|(&node, member)| {
+                state.broken_links.contains_key(&member.node)
+                    && !member.is_draining
+                    && !has_exited(node)
+            })
+        };
+        let unreachable_since = &self.unreachable_since;
+        self.blocked_stripes.iter().find_map(|(&index, &since)| {
+            let (stripe, timeout) = (&state.stripes[index], state.config.unrecoverable_timeout);
+            // Each node has its own timer, so that a short fault does not inherit the age of a long one.
+            let has_lasted = |duration| {
+                move |node| {
+                    let start = unreachable_since.get(&node);
+                    start.is_some_and(|&start| now - start.max(since) >= duration)
+                }
+            };
+            let lacks_nodes = !state.can_replace(|node| self.is_unreachable(node));
+            let request_timeout = find_spare_timeout(reports).filter(|_| lacks_nodes);
+            let is_overdue = has_lasted(timeout.max(request_timeout.unwrap_or_default()));
+            let mut unreachable = stripe.get_holders().filter(|&node| self.is_unreachable(node));
+            let cause = if !state.can_decode(stripe, has_exited) {
                 "their agents have exited"
-            } else if is_pool_fixed && !state.can_lose(&state.stripes[stripe], has_exited) {
+            } else if !can_request_nodes(state, reports)
+                && !state.can_lose(stripe, has_exited)
+                && !has_withheld_spare()
+            {
                 "no node is left for their ranks, and none is requested"
-            } else if now - since < timeout {
+            } else if now - since < timeout
+                || state.can_decode(stripe, has_lasted(timeout))
+                    && state.can_lose(stripe, is_overdue)
+                    && !unreachable.all(is_overdue)
+            {
                 return None;
             } else if state.count_unreplaced_members() > 0 {
                 "no node is left for their ranks, and none has joined in time"
             } else {
                 "unreachable for --unrecoverable-timeout"
             };
-            Some(Entry::End(state.describe_loss(stripe, |node| self.is_unreachable(node), cause)))
+            let fault =
+                stripe.get_holders().find_map(|node| reports.get(&node)?.report.fault.as_ref());
+            let cause =
+                fault.map_or(cause.to_owned(), |fault| format!("{cause}; one is faulty: {fault}"));
+            Some(Entry::End(state.describe_loss(index, |node| self.is_unreachable(node), &cause)))
         })
     }
+}
+
+fn find_spare_timeout(reports: &BTreeMap<Incarnation, ReceivedReport>) -> Option<Duration> {
+    reports.values().find_map(|received| received.report.spare_timeout)
+}
+
+fn can_request_nodes(state: &JobState, reports: &BTreeMap<Incarnation, ReceivedReport>) -> bool {
+    find_spare_timeout(reports).is_some() || state.counters.last_spare_request > 0
+}
+
+/// Returns the faulty members that stay only until a requested node can replace them.
+pub(super) fn list_unreplaced_faulty_nodes(
+    state: &JobState,
+    reports: &BTreeMap<Incarnation, ReceivedReport>,
+) -> BTreeSet<Incarnation> {
+    let is_faulty = |node| reports.get(&node).is_some_and(|it| it.report.fault.is_some());
+    let lacks_only_nodes = |&node: &Incarnation| {
+        state.get_stripe_of(node).is_some_and(|stripe| {
+            state.phase == Phase::Running
+                && state.can_decode(stripe, is_faulty)
+                && !state.can_lose(stripe, is_faulty)
+                && can_request_nodes(state, reports)
+        })
+    };
+    let faulty = reports.iter().filter(|(_, received)| received.report.fault.is_some());
+    faulty.map(|(&node, _)| node).filter(lacks_only_nodes).collect()
 }

@@ -3,6 +3,7 @@
 use respare_types::Incarnation;
 use respare_types::event::Outcome;
 
+use super::detector::list_unreplaced_faulty_nodes;
 use super::{Coordinator, View};
 use crate::entry::{Entry, FenceReason, Removal};
 
@@ -32,7 +33,10 @@ impl Coordinator {
         let node = state.members.get(&incarnation)?.node;
         let suspects = self.detector.get_suspects();
         let is_faulty = |holder| self.get_fault(holder).is_some();
-        let is_lost = |holder| holder == incarnation || suspects.contains(&holder);
+        // A new leader has yet to hear, or to suspect, the members without a report.
+        let is_lost = |holder| {
+            holder == incarnation || suspects.contains(&holder) || self.get_report(holder).is_none()
+        };
         let end = Entry::End(Outcome::Misconfigured(format!("node {node}: {fault}")));
         if let Some(stripe) = state.get_stripe_of(incarnation) {
             if state.counters.fault_count >= MAX_FAULT_COUNT + state.config.layout.spare_count {
@@ -42,7 +46,10 @@ impl Coordinator {
                 // The faulty node may still serve as a source of the rebuild that makes it dispensable.
                 let is_repairing =
                     stripe.repair.as_ref().is_some_and(|repair| repair.failure_count == 0);
-                return (!is_repairing).then_some(end);
+                // The detector ends that wait.
+                let awaits_node =
+                    list_unreplaced_faulty_nodes(state, &self.reports).contains(&incarnation);
+                return (!is_repairing && !awaits_node).then_some(end);
             }
             // Each suspect either returns or is fenced.
             if !state.can_lose(stripe, is_lost) {

@@ -16,7 +16,7 @@ use super::signals::resolve_signaled_failure;
 use super::{ChangeTimer, Coordinator, View};
 use crate::JobState;
 use crate::entry::{AbortCause, Entry};
-use crate::message::EpochProgress;
+use crate::message::{EpochProgress, MountFault};
 use crate::state::{Outage, Phase, Stripe};
 
 /// In the order of their precedence.
@@ -40,6 +40,8 @@ pub(super) struct OutageTimers {
     evidence: ChangeTimer<Option<(OutageCause, BTreeSet<Incarnation>)>>,
     /// By `Counters::progress_count`, from when an outage first delays the response to SIGTERM.
     termination: ChangeTimer<u64>,
+    /// The `Outage::start_index` of the last outage whose errors the probes have had too.
+    probed_outage: Option<u64>,
 }
 
 impl Coordinator {
@@ -55,16 +57,24 @@ impl Coordinator {
         let Some(outage) = &state.outage else {
             return evidence.map(|(cause, nodes)| self.create_outage_entry(state, cause, nodes));
         };
+        let has_failed_probe =
+            |&node| matches!(self.get_mount_fault(node), Some(MountFault::Failed { .. }));
+        if outage.nodes.iter().any(has_failed_probe) {
+            self.outage_timers.probed_outage = Some(outage.start_index);
+        }
+        // The probes show the end of such an outage. After any other, the next one may be its rest.
+        let is_probed = self.outage_timers.probed_outage == Some(outage.start_index);
+        let duration = if is_probed { Duration::ZERO } else { elapsed };
         let (cause, nodes) = match evidence {
             Some((cause, nodes)) if cause == outage.cause => (cause, nodes),
             // A cause of higher precedence takes over any rollback.
-            Some(_) => return Some(Entry::EndOutage { rolls_back: false, duration: elapsed }),
+            Some(_) => return Some(Entry::EndOutage { rolls_back: false, duration }),
             None => {
                 // A new leader has no evidence yet.
                 let mut holders = state.stripes.iter().flat_map(Stripe::get_holders);
                 let rolls_back = outage.cause.has_disturbed_ranks();
                 let has_reports = holders.all(|holder| self.get_report(holder).is_some());
-                return has_reports.then_some(Entry::EndOutage { rolls_back, duration: elapsed });
+                return has_reports.then_some(Entry::EndOutage { rolls_back, duration });
             }
         };
         if nodes != outage.nodes && stable_time >= state.config.failure_timeout {

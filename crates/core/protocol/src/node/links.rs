@@ -78,7 +78,8 @@ impl LinkMonitor {
     }
 }
 
-/// Returns whether this spare has reached every node to which its predecessor had a broken link.
+/// Returns whether this spare has reached every node to which its predecessor had a broken link,
+/// except those that the whole job cannot reach.
 pub(super) fn verify_links(
     state: &JobState,
     own: Incarnation,
@@ -86,8 +87,9 @@ pub(super) fn verify_links(
     now: Duration,
 ) -> bool {
     let Some(nodes) = state.broken_links.get(&state.members[&own].node) else { return false };
-    let peers: Vec<_> =
-        nodes.iter().filter_map(|&node| Some(state.find_node(node)?.peer)).collect();
+    let unreachable = state.list_unreachable_members();
+    let peers = nodes.iter().filter_map(|&node| Some(state.find_node(node)?.peer));
+    let peers = Vec::from_iter(peers.filter(|peer| !unreachable.contains(&peer.incarnation)));
     peers.iter().for_each(|&peer| prober.watch_link(peer, now));
     peers.iter().all(|peer| prober.has_answered(peer.incarnation))
 }

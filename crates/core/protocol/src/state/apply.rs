@@ -173,6 +173,8 @@ impl JobState {
             }
             Entry::ReleaseOutgoingVoters => {
                 self.outgoing_voters.clear();
+                let fences = self.unannounced_fences.drain(..);
+                events.extend(fences.map(|(node, reason)| Event::NodeFenced { node, reason }));
                 events.push(self.describe_voters());
             }
             Entry::RecordOutage { cause, ref nodes, ref error } => {

@@ -130,9 +130,11 @@ impl JobState {
         if !voter_changes.is_empty() {
             self.previous_voters.clone_from(&self.voters);
         }
+        let mut outgoing_nodes = Vec::new();
         for &change in voter_changes {
             if let VoterChange::Remove(voter) = change {
                 self.outgoing_voters.insert(voter, self.members[&voter].peer);
+                outgoing_nodes.push(self.members[&voter].node);
             }
             self.change_voters(change, &mut Vec::new());
         }
@@ -175,6 +177,20 @@ impl JobState {
         self.reconfigure(&removals, &[], events);
         // In the event log, no two nodes have the same ranks.
         events[first_index..].sort_by_key(|event| !matches!(event, Event::NodeFenced { .. }));
+        // An operator may turn a drained host off at `node_fenced`, but the job still needs its vote.
+        for event in events[first_index..].iter_mut().filter(|_| !is_take_over) {
+            if let Event::NodeFenced { node, ref mut reason } = *event
+                && outgoing_nodes.contains(&node)
+            {
+                self.unannounced_fences.push((node, std::mem::take(reason)));
+                *event = Event::RoleAssigned {
+                    node,
+                    role: Role::Spare,
+                    stripe: None,
+                    ranks: Vec::new(),
+                };
+            }
+        }
         // Otherwise the release of the outgoing voters tells the new launch of its voters.
         if is_take_over && voter_changes.is_empty() {
             events.push(self.describe_voters());

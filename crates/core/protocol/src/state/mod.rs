@@ -60,6 +60,8 @@ pub struct JobState {
     pub previous_voters: BTreeSet<Incarnation>,
     /// The voters that the last handover has fenced. They only take part in Raft, until they are released.
     pub outgoing_voters: BTreeMap<Incarnation, Peer>,
+    /// The nodes and reasons of the `node_fenced` events that wait for that release.
+    pub unannounced_fences: Vec<(NodeId, String)>,
     pub stripes: Vec<Stripe>,
     /// The nodes that pad the Raft group when stripe 0 has fewer than 2m + 1 members.
     pub extra_voters: Vec<Option<Incarnation>>,
@@ -216,6 +218,7 @@ impl JobState {
             learners: BTreeSet::new(),
             previous_voters: BTreeSet::new(),
             outgoing_voters: BTreeMap::new(),
+            unannounced_fences: Vec::new(),
             stripes: Vec::new(),
             extra_voters: Vec::new(),
             handover: None,
