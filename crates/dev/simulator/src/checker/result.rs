@@ -33,6 +33,7 @@ impl Checker<'_> {
             let is_complete = self.published_counts.iter().all(|&count| count == last_step);
             assert!(is_complete, "P2: the job succeeded with incomplete output");
         }
+        self.check_loss(hosts, incarnation, termination, now);
         // A node that gives up because it is cut off becomes a permanent failure.
         if matches!(termination, Termination::GaveUp(_))
             && self.tolerance.was_impaired(incarnation)
@@ -46,6 +47,42 @@ impl Checker<'_> {
                 && self.get_outcome().is_none()
                 && self.were_kept_apart([get_host_index(incarnation), 0], now);
         self.terminations.push((incarnation, termination.clone()));
+    }
+
+    /// A member may declare the job lost only if the end of every passing fault would not save it, or if
+    /// such faults have lasted for the timeout.
+    fn check_loss(&self, hosts: &[Host], node: Incarnation, termination: &Termination, now: Time) {
+        let (Termination::Ended { outcome: Outcome::Unrecoverable(message), .. }
+        | Termination::GaveUp(Outcome::Unrecoverable(message))) = termination
+        else {
+            return;
+        };
+        let Some(state) = self.committed.as_ref().filter(|state| state.members.contains_key(&node))
+        else {
+            return;
+        };
+        let timeout =
+            state.config.unrecoverable_timeout.div_f64(1.0 + self.scenario.max_clock_skew);
+        let tolerance = &self.tolerance;
+        let is_first =
+            !self.terminations.iter().any(|(_, it)| matches!(it, Termination::Ended { .. }));
+        assert!(
+            !is_first
+                || !state.is_established()
+                || self.has_outage_timed_out
+                || self.reset_count > 0 && message.contains("the rebuild failed")
+                || tolerance.has_competing_job
+                || tolerance.has_refusing_partition()
+                || tolerance.has_continuous_fault(timeout.as_micros() as Time, now)
+                || tolerance.heal_passing_faults().would_exceed(
+                    state,
+                    hosts,
+                    &self.shards,
+                    None,
+                    now
+                ),
+            "P2: the job stopped although the end of its passing faults would have saved it: {message}"
+        );
     }
 
     fn get_outcome(&self) -> Option<&Outcome> {

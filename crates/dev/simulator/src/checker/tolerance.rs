@@ -28,6 +28,12 @@ pub enum Impairment {
     Network,
 }
 
+impl Impairment {
+    fn can_pass(&self) -> bool {
+        matches!(self, Self::Hosts(_) | Self::Link(..) | Self::Network)
+    }
+}
+
 #[derive(Default)]
 pub struct Tolerance {
     /// With the time at which each one ends.
@@ -134,6 +140,39 @@ impl Tolerance {
                     self.unrestored.remove(&(index, worker_position));
                 }
             }
+        }
+    }
+
+    /// Returns whether pauses and faults of the network have followed each other for `duration`, up to `now`.
+    pub fn has_continuous_fault(&self, duration: Time, now: Time) -> bool {
+        let faults = self.impairments.iter().zip(&self.start_times);
+        let faults = faults.filter(|((impairment, _), _)| impairment.can_pass());
+        let mut period = 0..0;
+        faults.map(|(&(_, ends_at), &starts_at)| starts_at..ends_at.min(now)).any(|times| {
+            period = match times.start > period.end + SETTLING_TIME {
+                true => times,
+                false => period.start..period.end.max(times.end),
+            };
+            period.end + SETTLING_TIME >= period.start + duration
+        })
+    }
+
+    /// Returns whether a partition has refused connections, which no model tells from an exit.
+    pub fn has_refusing_partition(&self) -> bool {
+        let mut faults = self.impairments.iter().zip(&self.start_times);
+        faults.any(
+            |(fault, &starts_at)| matches!(*fault, (Impairment::Network, end) if end == starts_at),
+        )
+    }
+
+    /// Returns the same account without the faults that can pass.
+    pub fn heal_passing_faults(&self) -> Self {
+        let lasting = self.impairments.iter().filter(|(impairment, _)| !impairment.can_pass());
+        Self {
+            impairments: lasting.cloned().collect(),
+            unrestored: self.unrestored.clone(),
+            previous_voters: self.previous_voters.clone(),
+            ..Self::default()
         }
     }
 
