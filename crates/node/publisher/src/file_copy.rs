@@ -4,6 +4,7 @@ use std::fs::{File, Metadata};
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::{Arc, LazyLock};
 
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
@@ -18,12 +19,21 @@ use crate::nfs;
 /// The unit of `st_blocks`.
 const SECTOR_BYTES: u64 = 512;
 
+/// Each running copy holds a clone.
+static COPY_TOKEN: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
+
+/// Returns whether a thread of this process copies a file. A rank may be waiting for that copy.
+pub fn is_copying_file() -> bool {
+    Arc::strong_count(&COPY_TOKEN) > 1
+}
+
 pub fn is_sparse(metadata: &Metadata) -> bool {
     metadata.blocks() * SECTOR_BYTES < metadata.len()
 }
 
 /// Gives the empty file `writer` the content of `reader`, without filling its holes.
 pub fn copy_content(mut reader: &File, mut writer: &File) -> io::Result<()> {
+    let _token = Arc::clone(&COPY_TOKEN);
     if !is_sparse(&reader.metadata()?) {
         return io::copy(&mut reader, &mut writer).and_then(|_| finish_copy(writer));
     }

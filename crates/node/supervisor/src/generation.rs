@@ -271,6 +271,7 @@ impl Worker {
             }
             TaskResult::JobComputing(launches) => {
                 self.watchdog.is_job_computing = true;
+                self.watch_file_copies();
                 self.store_job_launches(launches);
             }
             TaskResult::SnapshotsDescribed(epoch) => self.pause_progress(epoch),

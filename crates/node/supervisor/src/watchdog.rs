@@ -10,6 +10,7 @@ use respare_types::ranks::{RankEvent, RankFailureKind};
 
 use crate::SupervisorConfig;
 use crate::generation::Worker;
+use crate::hang::file_copies::FileCopyMonitor;
 use crate::rank::Stage;
 use crate::restore::RestoreProgress;
 
@@ -34,6 +35,7 @@ pub(crate) struct Watchdog {
     exchange_time: Duration,
     /// Until then a rank can be blocked by the initialization of another one.
     pub is_job_computing: bool,
+    pub file_copies: FileCopyMonitor,
     pub is_stalled: bool,
     /// The number of workers that the latest `Stalled` has listed.
     reported_peer_count: usize,
@@ -50,6 +52,7 @@ impl Watchdog {
             run_time: Duration::ZERO,
             exchange_time: Duration::ZERO,
             is_job_computing: false,
+            file_copies: FileCopyMonitor::default(),
             is_stalled: false,
             reported_peer_count: 0,
             has_reported_connection: false,
@@ -145,6 +148,7 @@ impl Worker {
         let is_needed_for_copy = self.is_needed_for_copy(index);
         let is_step_timed = self.watchdog.is_job_computing
             && !self.is_choosing_cut()
+            && !self.watchdog.file_copies.is_any_worker_copying()
             && !self.checkpoints.was_paused;
         let rank = &mut self.ranks[index];
         let Some(process) = &rank.process else { return };

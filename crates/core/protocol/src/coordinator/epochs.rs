@@ -220,8 +220,8 @@ impl Coordinator {
     /// Sets the cut to the latest of the workers' call limits, which no rank has passed.
     fn choose_cut(&self, state: &JobState, open: OpenEpoch) -> Option<Entry> {
         let (mut latest_call, mut all_fit) = (0, true);
-        let mut background_bytes = u64::MAX;
-        let mut blocking_bytes = u64::MAX;
+        let mut background_bytes = self.compute_free_parity_bytes(state);
+        let mut blocking_bytes = background_bytes;
         for worker in state.get_workers() {
             let &EpochProgress::Held { call, background_fits, free_memory } =
                 self.get_progress(worker, open.epoch)?

@@ -12,6 +12,7 @@ use super::{Coordinator, View};
 use crate::JobState;
 use crate::entry::Entry;
 use crate::message::Report;
+use crate::state::Stripe;
 
 /// The budgets of equal nodes differ by less than this fraction.
 const BUDGET_TOLERANCE_DIVISOR: u64 = 16;
@@ -82,6 +83,18 @@ impl Coordinator {
             bytes >= shortage.required_bytes
                 && (may_be_local || bytes - bytes / BUDGET_TOLERANCE_DIVISOR > own_bytes)
         })
+    }
+
+    /// Returns the least memory beside two shards on a parity node whose stripe can get pieces. Such a node
+    /// has one piece more than a shard in each epoch, as a worker has.
+    pub(super) fn compute_free_parity_bytes(&self, state: &JobState) -> u64 {
+        let shard_bytes = state.saved.map_or(0, |saved| saved.statistics.max_node_state_bytes);
+        let has_vacancy = |stripe: &&Stripe| stripe.slots.iter().any(|slot| slot.holder.is_none());
+        let holders = state.stripes.iter().filter(has_vacancy).flat_map(Stripe::get_holders);
+        let parity_nodes = holders.filter(|node| state.members[node].role == Role::Parity);
+        let budgets =
+            parity_nodes.filter_map(|node| Some(self.get_report(node)?.memory_budget_bytes));
+        budgets.min().map_or(u64::MAX, |bytes| bytes.saturating_sub(2 * shard_bytes))
     }
 
     /// Returns the delay of the next epoch while a worker lacks memory. Each attempt holds all ranks.

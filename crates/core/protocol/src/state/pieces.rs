@@ -117,7 +117,7 @@ impl JobState {
         } else if self.config.checkpoint_interval == CheckpointInterval::Never {
             "a node joins"
         } else if !has_room(self.worker_free_bytes) {
-            "a node joins; the workers have too little free memory to replace them"
+            "a node joins; its nodes have too little free memory for the workers to replace them"
         } else {
             "a node joins; the workers hold the other parity from the next epoch on"
         };

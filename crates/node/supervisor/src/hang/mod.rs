@@ -4,12 +4,14 @@
 //! A worker whose ranks have waited for the timeout joins an allgather. When all have joined, each
 //! reports in a second one whether its ranks have waited ever since. Then all waited at once.
 
+pub(crate) mod file_copies;
 mod traffic;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use procfs::process::Process;
+use respare_publisher::file_copy::is_copying_file;
 use respare_types::ranks::{RankFailure, RankFailureKind};
 use serde::{Deserialize, Serialize};
 
@@ -134,10 +136,11 @@ fn has_computing_thread(process: &RankProcess) -> bool {
 impl Worker {
     /// Returns whether respare itself keeps a local rank from running. That pauses the timers for hangs.
     pub(crate) fn is_any_rank_held(&self) -> bool {
-        self.list_controls().any(|control| {
-            control.wait_state.is_runtime_working()
-                || control.is_cut_requested() && control.late_cut.is_held.load(Relaxed)
-        })
+        is_copying_file()
+            || self.list_controls().any(|control| {
+                control.wait_state.is_runtime_working()
+                    || control.is_cut_requested() && control.late_cut.is_held.load(Relaxed)
+            })
     }
 
     /// Returns whether the ranks can exchange the messages of cuts. None is negotiated without a rank whose

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
+use respare_publisher::file_copy::is_copying_file;
 use respare_rank_ipc::{CollectiveId, ControlBlock, GUARD_COUNT, LateCutState, ReferencedFile};
 use respare_types::ranks::{RankFailure, RankFailureKind};
 use respare_types::{Epoch, Rank};
@@ -118,6 +119,8 @@ pub(crate) struct LateCuts {
     are_guards_released: bool,
     /// Whether the user knows that the saved epoch refers to a changed file.
     has_warned: bool,
+    /// Whether the user knows that the saved epoch may hold a hang.
+    has_reported_saved_hang: bool,
 }
 
 impl LateCuts {
@@ -465,7 +468,9 @@ impl Worker {
                 Some((newer, older)) if newer.activity_count != older.activity_count => {
                     report.has_silent_rank = !has_step_timeout;
                 }
-                Some((newer, _)) if !newer.is_sleeping => report.has_stuck_rank = true,
+                Some((newer, _)) if !newer.is_sleeping || is_copying_file() => {
+                    report.has_stuck_rank = true
+                }
                 Some(_) if !has_step_timeout => _ = report.suspect.get_or_insert(rank.rank),
                 _ => {}
             }
@@ -495,6 +500,7 @@ impl Worker {
                     late_cuts.trust_silence(reports);
                 }
                 self.force_ranks();
+                self.warn_about_saved_hang(reports);
             }
             (Some(Remedy::RollBackHang { stalls, rank, duration }), _) => {
                 late_cuts.trust_silence(reports);
@@ -509,6 +515,20 @@ impl Worker {
                 self.roll_back_late_cut(reports, &stalls, suspect);
             }
             _ => {}
+        }
+    }
+
+    /// A forced cut is about to save a silence that a rollback has not ended.
+    fn warn_about_saved_hang(&mut self, reports: &[Report]) {
+        if let Some((rank, duration)) = policy::find_overdue_rank(reports)
+            && self.plan.worker_index == 0
+            && !std::mem::replace(&mut self.late_cuts.has_reported_saved_hang, true)
+        {
+            (self.context.config.stderr_sink)(format!(
+                "respare: WARNING: rank {rank} has again made no MPI call for {duration:.0?}, while other \
+                 ranks wait. If that is no long step but a hang, the saved epoch holds it, and the job \
+                 never ends; --step-timeout keeps such a hang from being saved"
+            ));
         }
     }
 

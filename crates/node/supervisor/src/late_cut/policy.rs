@@ -146,6 +146,14 @@ fn find_awaited_rank(reports: &[Report]) -> Option<(Rank, Duration)> {
     (2 * silent_count <= rank_count).then_some((rank, duration))
 }
 
+/// Returns the result of `find_awaited_rank` once that silence has lasted for the timeout of a hang.
+pub(super) fn find_overdue_rank(reports: &[Report]) -> Option<(Rank, Duration)> {
+    let history = merge_histories(reports);
+    find_awaited_rank(reports).filter(|&(_, duration)| {
+        reports.iter().all(|report| duration >= history.get_hang_timeout(report.min_hang_timeout))
+    })
+}
+
 /// Leaves out the collectives that all members have entered, which are only long.
 fn list_stalls(reports: &[Report]) -> Vec<Stall> {
     let mut stalls = BTreeMap::<CollectiveId, (Stall, u32)>::new();
@@ -177,12 +185,10 @@ pub(super) fn choose_remedy(reports: &[Report], are_guards_released: bool) -> Op
     }
     let (history, mut stalls) = (merge_histories(reports), list_stalls(reports));
     let is_trusted = is_silence_trusted(reports);
-    if let Some((rank, duration)) = find_awaited_rank(reports).filter(|_| !is_trusted) {
-        let is_due =
-            |report: &Report| duration >= history.get_hang_timeout(report.min_hang_timeout);
+    if !is_trusted && find_awaited_rank(reports).is_some() {
         stalls.retain(|stall| !stall.is_guarded);
-        let remedy = Remedy::RollBackHang { stalls, rank, duration };
-        return reports.iter().all(is_due).then_some(remedy);
+        let (rank, duration) = find_overdue_rank(reports)?;
+        return Some(Remedy::RollBackHang { stalls, rank, duration });
     }
     let suspect = reports.iter().find_map(|report| report.suspect);
     let is_any_rank_silent = suspect.is_some() || any(|report| report.has_silent_rank);

@@ -11,7 +11,7 @@ use respare_types::event::Outcome;
 use respare_types::pieces::PieceLayout;
 use respare_types::ranks::{CheckpointMode, MemoryShortage, MessageCount, SnapshotSummary};
 use respare_types::transfer::TransferCommand;
-use respare_types::{Epoch, Generation, Incarnation, TransferId};
+use respare_types::{Epoch, Generation, Incarnation, Rank, TransferId};
 
 use super::links::Stall;
 use super::{Action, Context};
@@ -83,6 +83,10 @@ pub(super) struct Participant<S> {
     transfer: Option<ActiveTransfer>,
     last_transfer: TransferId,
     has_transfer_failed: bool,
+    /// The first rank of this worker.
+    first_rank: Rank,
+    /// When the rebuild of this worker's shard last lacked memory beside ranks that held their state.
+    rebuild_shortage_at: Option<Duration>,
     copy_peer: Option<Incarnation>,
     /// For each transfer that a damaged segment has ended since the last success, its sender.
     damage_senders: Vec<Incarnation>,
@@ -121,6 +125,8 @@ impl<S> Default for Participant<S> {
             transfer: None,
             last_transfer: TransferId(0),
             has_transfer_failed: false,
+            first_rank: Rank(0),
+            rebuild_shortage_at: None,
             copy_peer: None,
             damage_senders: Vec::new(),
             repair_result: None,

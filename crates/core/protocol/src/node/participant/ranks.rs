@@ -2,16 +2,40 @@
 
 use std::time::Duration;
 
-use respare_types::Epoch;
 use respare_types::event::{Event, OutageCause};
-use respare_types::ranks::{GenerationPlan, RankCommand, RankEvent, ResumePoint};
+use respare_types::ranks::{
+    GenerationPlan, RankCommand, RankEvent, RankFailure, RankFailureKind, ResumePoint,
+};
+use respare_types::{Epoch, Rank};
 
 use super::{Participant, Snapshot, SnapshotStage};
 use crate::JobState;
 use crate::message::{EpochProgress, RanksReport};
 use crate::node::{Action, Context};
 
+/// In failure timeouts: how long the ranks get to free their memory for a rebuild.
+const MEMORY_RELEASE_FACTOR: u32 = 5;
+
 impl<S: Clone> Participant<S> {
+    /// Asks for a rollback if the ranks hold memory that the rebuild of their shard lacks. Returns whether a
+    /// later attempt can have more.
+    pub(super) fn release_memory_for_rebuild(&mut self, context: &Context<S>) -> bool {
+        let now = context.clock.now;
+        let holds_state = self.awaited_restore.is_none();
+        if let Some(ranks) = self.ranks.as_mut().filter(|ranks| holds_state && !ranks.has_exited) {
+            self.rebuild_shortage_at = Some(now);
+            ranks.failure.get_or_insert(RankFailure {
+                rank: self.first_rank,
+                kind: RankFailureKind::Interrupted,
+                description: "has left too little memory for the rebuild of its node's shard"
+                    .into(),
+                ending: None,
+            });
+        }
+        let timeout = MEMORY_RELEASE_FACTOR * context.config.job.failure_timeout;
+        self.rebuild_shortage_at.is_some_and(|time| now - time < timeout)
+    }
+
     /// Tells the supervisor what the log has decided about its epoch.
     pub(super) fn end_snapshot(&mut self, context: &mut Context<S>, state: &JobState) {
         let Some(snapshot) = &mut self.snapshot else { return };
@@ -84,6 +108,7 @@ impl<S: Clone> Participant<S> {
             });
             self.resumed_epoch = state.get_saved_epoch();
             self.awaited_restore = self.resumed_epoch;
+            self.first_rank = Rank(state.config.layout.get_worker_ranks(worker_index).start);
             self.signal_count = 0;
             self.lost_time =
                 self.saved_since.map_or(Duration::ZERO, |(_, time)| context.clock.now - time);

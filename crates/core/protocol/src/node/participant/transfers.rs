@@ -113,6 +113,8 @@ impl<S: Clone> Participant<S> {
             }
             // A worker's next epoch has no piece, or is refused with the size of the shortage.
             (Err(TransferError::OutOfMemory(_)), Some(_)) if !is_repair => {}
+            (Err(TransferError::OutOfMemory(_)), _)
+                if destination.is_some() && self.release_memory_for_rebuild(context) => {}
             (Err(error @ TransferError::OutOfMemory(_)), _) if !is_speculative => {
                 context.fault.get_or_insert(error.to_string());
             }
