@@ -89,6 +89,7 @@ pub(crate) enum TaskResult {
         vote: CutVote,
     },
     SnapshotsDescribed(Epoch),
+    SnapshotsCopied(Epoch),
     Sharing(crate::sharing::SharingResult),
     /// Whether all workers can restore their ranks' trees.
     TreesVoted(bool),
