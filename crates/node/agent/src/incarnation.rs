@@ -208,6 +208,9 @@ pub(crate) async fn run_incarnation(
     let local_peers = (config.resources.rank_niceness > 0)
         .then(|| LocalPeers::bind(own, config.job.failure_timeout / 8))
         .transpose()?;
+    let exit_check = history.claimant.create_exit_check(dialer.get_local_peer().address);
+    let control =
+        ControlNetwork::new(dialer.clone(), inbox.clone(), config.job.failure_timeout, exit_check);
     let mut event_loop = EventLoop {
         config,
         history,
@@ -215,7 +218,7 @@ pub(crate) async fn run_incarnation(
         started_at: Instant::now(),
         signal_time: Instant::now(),
         obstacle_time: None,
-        control: ControlNetwork::new(dialer.clone(), inbox.clone(), config.job.failure_timeout),
+        control,
         components: Components::spawn(config, dialer.clone(), inbox.clone())?,
         events: EventQueue::spawn(Arc::clone(&config.reporter), config.job.failure_timeout)?,
         scrubber: Scrubber::new(config.scrub_interval),
