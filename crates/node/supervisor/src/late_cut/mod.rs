@@ -360,6 +360,7 @@ impl Worker {
             longest_step: self.late_cuts.timers.longest_step,
             has_seen_start: self.late_cuts.remedies.has_seen_start,
             min_hang_timeout: self.get_min_hang_timeout(now),
+            quiet_time: self.late_cuts.timers.quiet_time,
             history: self.late_cuts.remedies.history,
             is_idle: std::mem::replace(&mut self.late_cuts.is_idle_since_report, is_idle),
             has_waited_in_guard: self
@@ -464,7 +465,9 @@ impl Worker {
                     });
                 }
             }
-            match sample.silent_thread.zip(previous.ranks[index].silent_thread) {
+            let threads = sample.silent_thread.zip(previous.ranks[index].silent_thread);
+            report.first_silent_rank = report.first_silent_rank.or(threads.map(|_| rank.rank));
+            match threads {
                 Some((newer, older)) if newer.activity_count != older.activity_count => {
                     report.has_silent_rank = !has_step_timeout;
                 }

@@ -76,6 +76,8 @@ pub(crate) struct Report {
     /// Whether `longest_step` covers the whole job, which it does not on a former spare.
     pub(super) has_seen_start: bool,
     pub(super) min_hang_timeout: Duration,
+    /// For how long the ranks have not communicated. Unlike `silence`, it spans forced cuts.
+    pub(super) quiet_time: Duration,
     /// Of the pending cut, which the remaining fields describe.
     pub(super) epoch: Option<Epoch>,
     /// The cut is late enough to force it.
@@ -93,6 +95,8 @@ pub(crate) struct Report {
     pub(super) has_communicated: [bool; super::RECENT_ROUND_COUNT],
     /// A rank has run without an MPI call.
     pub(super) has_silent_rank: bool,
+    /// The first rank without an MPI call, whether it has run or not.
+    pub(super) first_silent_rank: Option<Rank>,
     /// A rank that has neither run nor made an MPI call.
     pub(super) suspect: Option<Rank>,
     /// A rank is stopped, starved, in an uninterruptible system call or waiting for a child. Neither a
@@ -146,12 +150,14 @@ fn find_awaited_rank(reports: &[Report]) -> Option<(Rank, Duration)> {
     (2 * silent_count <= rank_count).then_some((rank, duration))
 }
 
-/// Returns the result of `find_awaited_rank` once that silence has lasted for the timeout of a hang.
+/// Returns a rank whose silence has survived a rollback and has again lasted for the timeout of a hang, and
+/// that duration.
 pub(super) fn find_overdue_rank(reports: &[Report]) -> Option<(Rank, Duration)> {
     let history = merge_histories(reports);
-    find_awaited_rank(reports).filter(|&(_, duration)| {
-        reports.iter().all(|report| duration >= history.get_hang_timeout(report.min_hang_timeout))
-    })
+    let duration = reports.iter().map(|report| report.quiet_time).min()?;
+    let is_due = |report: &Report| duration >= history.get_hang_timeout(report.min_hang_timeout);
+    let rank = reports.iter().find_map(|report| report.first_silent_rank)?;
+    (is_silence_trusted(reports) && reports.iter().all(is_due)).then_some((rank, duration))
 }
 
 /// Leaves out the collectives that all members have entered, which are only long.
@@ -185,10 +191,12 @@ pub(super) fn choose_remedy(reports: &[Report], are_guards_released: bool) -> Op
     }
     let (history, mut stalls) = (merge_histories(reports), list_stalls(reports));
     let is_trusted = is_silence_trusted(reports);
-    if !is_trusted && find_awaited_rank(reports).is_some() {
+    if let Some((rank, duration)) = find_awaited_rank(reports).filter(|_| !is_trusted) {
+        let is_due =
+            |report: &Report| duration >= history.get_hang_timeout(report.min_hang_timeout);
         stalls.retain(|stall| !stall.is_guarded);
-        let (rank, duration) = find_overdue_rank(reports)?;
-        return Some(Remedy::RollBackHang { stalls, rank, duration });
+        let remedy = Remedy::RollBackHang { stalls, rank, duration };
+        return reports.iter().all(is_due).then_some(remedy);
     }
     let suspect = reports.iter().find_map(|report| report.suspect);
     let is_any_rank_silent = suspect.is_some() || any(|report| report.has_silent_rank);
