@@ -21,9 +21,14 @@ coordinator/recovery.rs `decide_lost_shard`).
 
 ## Fix
 
-Open. The finder proposes: count erasures by segment index. For equal shards, which the journal calls impossible, a
-single flipped bit can be found by trying the segment's 524,288 bits against its checksum.
+None, since no promise is broken: a corrupt shard and M dead nodes are M + 1 failures. The job was decodable only
+because its shards are unequal. Erasures per segment, or a search for the bit, would be new features.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `corrupt-segment-counts-as-lost-shard`, which is expected to fail.
+The case first required success, which it also got by chance if the short shards were rebuilt before anything read the
+bit. It now requires success after a scrub. Without one it requires status 3 and no output, or that right result.

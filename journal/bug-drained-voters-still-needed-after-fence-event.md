@@ -21,9 +21,13 @@ a majority of the previous voters.
 
 ## Fix
 
-Open. The finder proposes: Emit `node_fenced` for an outgoing voter at `ReleaseOutgoingVoters`, or move the votes before
-the roles.
+The switch of a drain announces an outgoing voter as a spare, so that no two nodes in the event log have the same ranks.
+Its `node_fenced` follows in `ReleaseOutgoingVoters`. See [job-loss-design.md](job-loss-design.md).
+
+## Cost
+
+The event comes two log entries later. `JobState` has one more field.
 
 ## Test
 
-Case `drained-voters-still-needed-after-fence-event`, which is expected to fail.
+The case `drained-voters-still-needed-after-fence-event`.

@@ -21,9 +21,13 @@ missing.
 
 ## Fix
 
-Open. The finder proposes: If the stripe can be decoded and a request is possible, wait as for an unreachable worker.
-`decide_memory_shortage` uses the same function.
+If the stripe can be decoded and a node can be requested, the detector counts a faulty member as unreachable, so the job
+waits as for a dead one. See [job-loss-design.md](job-loss-design.md).
+
+## Cost
+
+Such a job keeps its nodes until `--spare-timeout` if none joins.
 
 ## Test
 
-Case `faulty-worker-ends-wait-for-requested-node`, which is expected to fail.
+The case `faulty-worker-ends-wait-for-requested-node`.

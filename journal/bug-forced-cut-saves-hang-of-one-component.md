@@ -24,6 +24,11 @@ only saved epoch then holds the hang. After the rollback, each forced cut extend
 Open. The finder proposes: keep the last epoch in which every rank has served the cut in an MPI call until the forced
 ranks call MPI again, or roll back once before the first forced cut of such a rank, as for a blocked one.
 
+Neither proposal works. The first needs a second saved epoch, which is a new feature. The second contradicts the test
+`computing_rank`, in which one rank computes for long while the others communicate, and no rollback is allowed. As a
+stopgap, a warning names a rank that stays silent for the timeout of a hang after its rollback.
+
 ## Test
 
 Case `forced-cut-saves-hang-of-one-component`, which is expected to fail.
+`saved-hang-names-no-rank` requires the warning, and success with `--step-timeout`.

@@ -23,14 +23,16 @@ code and the control.
 
 ## Fix
 
-Open. The finder proposes: discard or dirty such pages at the cut, before they are described (`LazyFree` in smaps, or
-record the advice in interpose/memory_advice.rs). Reclaim for page cache has the same effect, which cost one shard in
-another run. A holder's blocks can be discarded in the same way (not run).
+Before its checksums, a rank applies `MADV_PAGEOUT` to each mapping for which `smaps` shows `LazyFree`. The kernel's
+lists of file pages, on which such pages stay even after a new write, count as available only up to the size of the page
+cache. Writing to the pages was rejected: it takes back memory that the program has given up. See
+[live-shard-design.md](live-shard-design.md).
+
+## Cost
+
+One read of `smaps` per rank and blocking epoch; not measured. In a mapping with such pages, the kernel can also split
+huge pages, or move other pages to swap.
 
 ## Test
 
-Case `lazily-freed-pages-lose-blocking-epoch`, which is expected to fail.
-
-With a limit of 160 MiB the case was within about 1 MiB of its memory budget: a worker was often replaced first, and the
-job then lost one shard or none. Accepting a lost shard as the symptom did not make it deterministic. With 162 MiB and
-164 MiB the job was unrecoverable in 6 of 6 runs, so the case uses 162 MiB.
+The case, and `reused_lazily_freed_pages_are_not_available`.

@@ -20,9 +20,13 @@ transfer/src/result_memory.rs `allocate_worker` rebuilds the whole packed shard 
 
 ## Fix
 
-Open. The finder proposes: replace the shard with an immediate epoch, or roll this node's ranks back before the rebuild,
-without a fence. A flipped bit in such a shard takes the same path (not run).
+If the rebuild of a worker's shard lacks memory while its ranks hold their state, the worker asks for a rollback, which
+frees that memory. Only a shortage that lasts for 5 more failure timeouts is a fault of the node.
+
+## Cost
+
+One rollback in that case, in place of a fence and a rollback.
 
 ## Test
 
-Case `lost-holder-fences-healthy-node`, which is expected to fail.
+The case `lost-holder-fences-healthy-node`.

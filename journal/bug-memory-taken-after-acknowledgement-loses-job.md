@@ -22,9 +22,15 @@ timeout, and `store_buffer` then reports a permanent node fault.
 
 ## Fix
 
-Open. The finder proposes: allocate the growth before the acknowledgement, and retry for as long as the ranks are held,
-up to --unrecoverable-timeout.
+The worker retries until `--unrecoverable-timeout`. After one failure timeout it reports a shortage, which its copy
+ends, in place of a permanent fault. The coordinator replaces it only if the stripe can lose every worker that may still
+have to copy. Retrying alone would have made the job wait 30 minutes for a single node that it replaces in seconds. See
+[live-shard-design.md](live-shard-design.md).
+
+## Cost
+
+A job whose workers never get the memory back keeps its nodes until the timeout.
 
 ## Test
 
-Case `memory-taken-after-acknowledgement-loses-job`, which is expected to fail.
+The case `memory-taken-after-acknowledgement-loses-job`.

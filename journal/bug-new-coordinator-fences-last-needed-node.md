@@ -24,9 +24,13 @@ the stripe can lose does not apply. The grace period begins only at an outage of
 
 ## Fix
 
-Open. The finder proposes: Fence a silent node only once this term has heard enough other holders of its stripe to
-decode it, or count a member that this term has not heard as lost in `can_lose`.
+A silent or faulty node is fenced only if its stripe can also lose the members that have not reported in this term. See
+[job-loss-design.md](job-loss-design.md).
+
+## Cost
+
+After an election, a fence can wait for up to one suspicion timeout.
 
 ## Test
 
-Case `new-coordinator-fences-last-needed-node`, which is expected to fail.
+The case `new-coordinator-fences-last-needed-node`.

@@ -21,8 +21,13 @@ After `end_pause` the ranks stay stopped, the `Interrupted` failure waits for th
 
 ## Fix
 
-Open. The finder proposes: Do not count `stopped_time` while `was_paused` is set.
+After the agent has stopped its ranks, neither `stopped_time` nor the step timer runs. See
+[job-loss-design.md](job-loss-design.md).
+
+## Cost
+
+None.
 
 ## Test
 
-Case `paused-ranks-count-as-killed`, which is expected to fail.
+The case `paused-ranks-count-as-killed`.

@@ -21,8 +21,13 @@ protocol/src/state/pieces.rs `plan_pieces` checks only the workers' free memory,
 
 ## Fix
 
-Open. The finder proposes: choose P so that 2 P / (P - 1) shards fit the parity nodes' budget too.
+Beyond its two shards a parity node holds one piece per epoch, exactly as a worker does. So its budget minus two shards
+now bounds the free memory for which the coordinator plans the pieces.
+
+## Cost
+
+A stripe whose parity nodes are that full has less protection, and says so.
 
 ## Test
 
-Case `pieces-exceed-budget-of-parity-node`, which is expected to fail.
+The case `pieces-exceed-budget-of-parity-node`.

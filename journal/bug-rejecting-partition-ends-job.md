@@ -21,9 +21,16 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Before giving up, confirm the exits through the agents' locks in the job directory, or wait
-for the timeout.
+The offset of an agent's lock in the job directory now follows from its address. Each refused connection after the first
+counts only if that lock is absent; an error or a timeout of the test counts as held. Testing at the first refusal too
+was rejected: a dying agent can free gigabytes between closing its listener and its lock, which would delay ordinary
+recoveries. Without locks that other hosts see, refusals still end the job at once. See
+[job-loss-design.md](job-loss-design.md).
+
+## Cost
+
+One lock query per repeated refusal. The first refusal can still fence a live node that the job can lose.
 
 ## Test
 
-Case `rejecting-partition-ends-job`, which is expected to fail.
+The case, and the unit tests of `exit_check.rs`.

@@ -22,9 +22,13 @@ seal precedes the commit, and so the copy of a blocking epoch. `finish_commit_co
 
 ## Fix
 
-Open. The finder proposes: with raw regions, release the ranks only after an allgather that follows all workers' copies
-(or their failure).
+The ranks leave a blocking epoch only after an allgather that follows the copies of all workers. See
+[live-shard-design.md](live-shard-design.md).
+
+## Cost
+
+One allgather per blocking epoch, and the ranks of a small worker wait for the largest one; not measured.
 
 ## Test
 
-Case `remote-write-precedes-blocking-copy`, which is expected to fail.
+The case `remote-write-precedes-blocking-copy`.

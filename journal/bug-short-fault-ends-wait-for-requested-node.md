@@ -21,9 +21,13 @@ only while `is_awaiting_replacement()` holds at that instant.
 
 ## Fix
 
-Open. The finder proposes: Give the new fault its own timer, and keep the longer timeout for the missing worker. By
-reading, an outage of another cause and a gap between failed requests also clear that condition.
+Each unreachable member has its own timer. `--spare-timeout` applies while nodes are lacking and a member has a spare
+command, also between two requests. See [job-loss-design.md](job-loss-design.md).
+
+## Cost
+
+A job whose spare command keeps failing waits for `--spare-timeout` too, as the manual says.
 
 ## Test
 
-Case `short-fault-ends-wait-for-requested-node`, which is expected to fail.
+The case `short-fault-ends-wait-for-requested-node`.

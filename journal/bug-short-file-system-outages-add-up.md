@@ -20,9 +20,14 @@ epoch is due after an outage.
 
 ## Fix
 
-Open. The finder proposes: Open an epoch soon after the recovery that follows an outage, or add up only the waits whose
-restart has failed again.
+An outage whose errors the probes have had too ends visibly, so it adds nothing to the sum. Only waits that a restart
+must test add up. An epoch directly after each recovery was rejected: the step of an image grows at every cut, so a
+lasting fault would have reset the sum for ever. See [job-loss-design.md](job-loss-design.md).
+
+## Cost
+
+Outages that keep returning end the job only after 256 rollbacks without a newly saved step.
 
 ## Test
 
-Case `short-file-system-outages-add-up`, which is expected to fail.
+The case `short-file-system-outages-add-up`.

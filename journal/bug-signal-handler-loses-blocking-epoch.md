@@ -22,11 +22,15 @@ checkpoint call. A segment that was unchanged or already sent is not read again 
 
 ## Fix
 
-Open. The finder proposes: block signals from the description of the regions to the end of the copy, as images do; a
-handler can still run on another thread. Verifying the live memory again before the acknowledgement would shorten the
-window.
+From the description of its regions until its release, a rank replaces each handler by one that records the signal, and
+then sends it again with its `siginfo_t`. The proposed signal mask was not used: the kernel would run the handler on a
+thread of MPI instead. See [live-shard-design.md](live-shard-design.md).
+
+## Cost
+
+About 60 calls of `sigaction` per rank and blocking epoch, by count. A direct signal is delayed until the end of the
+epoch, as a forwarded one is.
 
 ## Test
 
-Case `signal-handler-loses-blocking-epoch`, which is expected to fail. A firewall quota holds the encoding until both ranks
-have the signal.
+The case, and the unit test of `deferred_signals.rs`.

@@ -21,9 +21,13 @@ supervisor/src/watchdog.rs `enforce_timeouts` kills a stopped rank although `is_
 
 ## Fix
 
-Open. The finder proposes: continue such a rank until its copy is done, as `end_pause` in pause.rs does, or let the
-agent copy the live memory itself, which would also keep the shard.
+The watchdog continues a stopped rank, and does not kill it, while its memory can be a saved shard. See
+[live-shard-design.md](live-shard-design.md).
+
+## Cost
+
+None.
 
 ## Test
 
-Case `stopped-ranks-lose-blocking-epoch`, which is expected to fail.
+The case `stopped-ranks-lose-blocking-epoch`.

@@ -27,6 +27,10 @@ does not count the record.
 Open. The finder proposes: Drop forwarded batches there too, so that a spare's log starts at its resumed epoch, and say
 so in O40. Or keep the old text once, in an unchanged part of the shard, count it in the budget, and document the cost.
 
+Not attempted, since two promises conflict. Without a shared file system, a spare can write a complete
+`stdout/rank-N.log` only if the shard holds all earlier text, so bounded memory needs a weaker promise for that log.
+Keeping the text once would lower the factor, but not bound the growth.
+
 ## Test
 
 Case `unshared-job-keeps-all-stdout-in-memory`, which is expected to fail.

@@ -21,8 +21,13 @@ member, because `can_replace` finds no spare for it.
 
 ## Fix
 
-Open. The finder proposes: Count a withheld spare as available if every node in its `broken_links` entry is lost.
+A withheld spare need not reach the members that the outage lists as unreachable, and the job does not end at once while
+such a spare lives. See [job-loss-design.md](job-loss-design.md).
+
+## Cost
+
+That recovery takes about one more failure timeout.
 
 ## Test
 
-Case `withheld-spare-cannot-replace-dead-peer`, which is expected to fail.
+The case `withheld-spare-cannot-replace-dead-peer`.

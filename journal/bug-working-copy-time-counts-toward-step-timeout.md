@@ -23,10 +23,15 @@ fails.
 
 ## Fix
 
-Open. The finder proposes: Pause the step timer, and the hang timer of supervisor/src/late_cut, on all workers while an
-agent makes a working copy. The copy also makes a recovery's time grow with the open output: 86 s for a file that stays
-open, at that rate.
+While an agent copies a file, its hang timers pause, and a blocked rank is no suspect. With `--step-timeout`, the
+workers exchange four times per timeout whether any of them copies, and pause their step timers: with regions, the ranks
+of other workers are timed while they wait. The time of a recovery still grows with the open output.
+
+## Cost
+
+With `--step-timeout`, one allgather of one byte per quarter of it; not measured. The copies of a publication pause the
+timers too.
 
 ## Test
 
-Case `working-copy-time-counts-toward-step-timeout`, which is expected to fail.
+The case, and `working-copy-time-counts-on-other-worker` for regions.

@@ -22,10 +22,13 @@ change between the encoding and the copy.
 
 ## Fix
 
-Open. The finder proposes: save only the modified pages of a mapping that a restore maps again, and copy the others at
-the cut. A barrier after all workers' copies would also fix remote-write-precedes-blocking-copy, but not a write by
-another process.
+No rank writes before all workers have copied. A write by another process during the encoding aborts the epoch. See
+[live-shard-design.md](live-shard-design.md).
+
+## Cost
+
+That of `remote-write-precedes-blocking-copy`, and one more read of the live memory; not measured.
 
 ## Test
 
-Case `write-to-mapped-output-loses-blocking-epoch`, which is expected to fail.
+The case, and `change_of_live_memory_after_its_checksums_fails_the_encoding` in the data plane.

@@ -9,8 +9,8 @@ The invariant: without `--step-timeout`, elapsed time alone ends no job before `
   A deadlock commits epochs too, so that commit must follow four timeouts of progress. One worker with such progress is enough,
   since the ranks of another can be idle.
 - The rollbacks still count as crashes. As interruptions they would skip the probe that replaces a node without a port.
-- One predicate, `is_any_rank_held`, pauses the timers while a cut holds, freezes or saves a rank.
+- One predicate, `is_any_rank_held`, pauses the timers while a cut holds, freezes or saves a rank, or the agent copies a file.
 - With `--step-timeout` and images, the watchdog times the ranks outside MPI, and the detector the case that all wait or poll.
 
 ## Open
-The wait for a working copy or for a lease still counts as the rank's own time.
+The wait for a lease still counts as the rank's own time.

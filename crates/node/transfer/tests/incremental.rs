@@ -10,7 +10,7 @@ use common::{Node, Outcome, Stripe, create_random_bytes};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use respare_coding::{SEGMENT_BYTES, compute_checksum, compute_segment_checksums};
-use respare_shard::{Part, PartLabel, Shard};
+use respare_shard::{LiveMemory, Part, PartLabel, Shard};
 use respare_types::transfer::TransferError;
 use respare_types::{Rank, Step};
 
@@ -178,4 +178,24 @@ fn corrupt_base_is_reported_by_its_holder() {
         let error = stripe.nodes[holder].wait_for_end(&request).unwrap_err();
         assert_eq!(error, TransferError::BaseShardCorrupt(holder as u32));
     }
+}
+
+/// The encoding itself reads no segment that equals that of the saved epoch.
+#[test]
+fn change_of_live_memory_after_its_checksums_fails_the_encoding() {
+    let mut states = create_states(3, &[20 * SEGMENT_BYTES]);
+    let mut stripe = start_stripe(&states, 2);
+    take_snapshots(&mut stripe, &states);
+    let bytes = &mut states[0][0];
+    let checksums = compute_segment_checksums(bytes);
+    bytes[11 * SEGMENT_BYTES] ^= 1;
+    let start = bytes.as_ptr().expose_provenance();
+    let ranges = std::iter::once(start..start + bytes.len());
+    let memory = LiveMemory::new(std::process::id(), Vec::new(), ranges);
+    let part = Part::from_live_memory(PartLabel::Snapshot(Rank(0)), memory, checksums);
+    stripe.shards[0] = Arc::new(Shard::new(Step(1), vec![part]));
+    let request = stripe.create_encoding();
+    stripe.start_transfer(&request);
+    let result = stripe.nodes[0].wait_for_end(&request);
+    assert_eq!(result.err(), Some(TransferError::LocalShardCorrupt));
 }

@@ -112,6 +112,9 @@ pub(crate) struct LateCuts {
     committed_at: Duration,
     /// The sum of the ranks' work and progress counts at the latest tick.
     activity_count: u64,
+    /// The sum of the work counts alone, and when it has last changed.
+    work_count: u64,
+    worked_at: Duration,
     timers: ActivityTimers,
     /// The inactive time at the latest report, unless it has ended since.
     reported_inactive_time: Option<Duration>,
@@ -300,6 +303,10 @@ impl Worker {
     }
 
     fn measure_activity(&mut self, elapsed: Duration, is_forcing: bool) {
+        let work_count = self.list_controls().map(ControlBlock::get_work_count).sum();
+        if std::mem::replace(&mut self.late_cuts.work_count, work_count) != work_count {
+            self.late_cuts.worked_at = self.get_run_time();
+        }
         let activity_count = self
             .list_controls()
             .map(|control| control.get_work_count() + control.get_progress_count())
@@ -360,7 +367,7 @@ impl Worker {
             longest_step: self.late_cuts.timers.longest_step,
             has_seen_start: self.late_cuts.remedies.has_seen_start,
             min_hang_timeout: self.get_min_hang_timeout(now),
-            quiet_time: self.late_cuts.timers.quiet_time,
+            time_without_work: now.saturating_sub(self.late_cuts.worked_at),
             history: self.late_cuts.remedies.history,
             is_idle: std::mem::replace(&mut self.late_cuts.is_idle_since_report, is_idle),
             has_waited_in_guard: self

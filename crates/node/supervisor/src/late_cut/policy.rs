@@ -76,8 +76,8 @@ pub(crate) struct Report {
     /// Whether `longest_step` covers the whole job, which it does not on a former spare.
     pub(super) has_seen_start: bool,
     pub(super) min_hang_timeout: Duration,
-    /// For how long the ranks have not communicated. Unlike `silence`, it spans forced cuts.
-    pub(super) quiet_time: Duration,
+    /// For how long no rank has begun a send or a collective. Unlike `silence`, it spans forced cuts.
+    pub(super) time_without_work: Duration,
     /// Of the pending cut, which the remaining fields describe.
     pub(super) epoch: Option<Epoch>,
     /// The cut is late enough to force it.
@@ -154,7 +154,7 @@ fn find_awaited_rank(reports: &[Report]) -> Option<(Rank, Duration)> {
 /// that duration.
 pub(super) fn find_overdue_rank(reports: &[Report]) -> Option<(Rank, Duration)> {
     let history = merge_histories(reports);
-    let duration = reports.iter().map(|report| report.quiet_time).min()?;
+    let duration = reports.iter().map(|report| report.time_without_work).min()?;
     let is_due = |report: &Report| duration >= history.get_hang_timeout(report.min_hang_timeout);
     let rank = reports.iter().find_map(|report| report.first_silent_rank)?;
     (is_silence_trusted(reports) && reports.iter().all(is_due)).then_some((rank, duration))
