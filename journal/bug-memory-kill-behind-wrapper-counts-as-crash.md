@@ -24,9 +24,13 @@ remainder of the fix of `memory-kill-repeats-before-packed-epoch`.
 
 ## Fix
 
-Open. The finder proposes: Also attribute a rank's end behind a wrapper without `exit` to the OOM killer if the count of
-OOM kills has grown.
+A rank that ends behind its wrapper without calling `exit` counts as a victim of the OOM killer too, if the host's count
+of such kills has grown in its generation.
+
+## Cost
+
+A real crash behind a wrapper, after an unrelated OOM kill on that host, costs one packed epoch.
 
 ## Test
 
-Case `memory-kill-behind-wrapper-counts-as-crash`, which is expected to fail.
+The case `memory-kill-behind-wrapper-counts-as-crash`.

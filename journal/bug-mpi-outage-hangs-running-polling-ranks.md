@@ -26,9 +26,14 @@ admits a program's own endless `MPI_Iprobe` loop, but not this result of a fault
 
 ## Fix
 
-Open. The finder proposes: Roll back if a worker has lost a port, and its ranks have made no progress for the hang
-timeout since the port's return, whether they wait or poll.
+After a lost port has returned, and until an epoch is saved, a worker asks for a rollback if its ranks make no progress
+for the timeout of a hang, or for four times their longest pause. With images, they must all have waited or polled in
+MPI. A second such rollback needs a saved epoch in between, so a flapping port cannot keep a long step from ending.
+
+## Cost
+
+At most one needless rollback per outage, if an unusually long step follows it.
 
 ## Test
 
-Case `mpi-outage-hangs-running-polling-ranks`, which is expected to fail.
+The case, and the unit tests of `hang/lost_port.rs`.

@@ -26,10 +26,13 @@ hard one ("No tag equals the hard limit"), so the holder keeps the tag (/proc/PI
 
 ## Fix
 
-Open. The finder proposes: Let the holder set a soft limit that is no tag (lowering is always allowed, such as 0 for
-both, which `compute_tag` and `is_program_process` must exclude), and let `PageHolder::connect` verify that the holder
-has no tag.
+If the hard limit is the tag, the holder sets its soft limit to 0. A tag is 0 with a probability of 2^-63; below a
+finite hard limit, only the agent's process group is searched, which a holder has left.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `rollback-kills-holders-of-linked-program`, which is expected to fail.
+The case `rollback-kills-holders-of-linked-program`.

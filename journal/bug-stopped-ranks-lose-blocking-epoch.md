@@ -21,7 +21,7 @@ supervisor/src/watchdog.rs `enforce_timeouts` kills a stopped rank although `is_
 
 ## Fix
 
-The watchdog continues a stopped rank, and does not kill it, while its memory can be a saved shard. See
+The watchdog continues a stopped rank, whose memory can be a saved shard, and kills it only after its copy. See
 [live-shard-design.md](live-shard-design.md).
 
 ## Cost

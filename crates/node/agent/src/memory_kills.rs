@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use respare_supervisor::may_be_kill;
 use respare_types::Generation;
 use respare_types::ranks::{MemoryShortage, RankEvent, RankFailureKind};
 
@@ -39,12 +40,12 @@ impl MemoryKillMonitor {
                 self.start_count = read_host_kill_count().map(|count| (generation, count));
             }
             RankEvent::SnapshotCommitted { .. } => self.kill_count = 0,
-            RankEvent::RankFailed { ref mut failure, .. }
-                if failure.kind == RankFailureKind::Killed =>
-            {
+            RankEvent::RankFailed { ref mut failure, .. } if may_be_kill(failure) => {
                 let (_, start_count) = self.start_count.take()?;
                 if read_host_kill_count()? > start_count {
                     failure.kind = RankFailureKind::OutOfMemory;
+                    // Only a crash waits for the status of its wrapper.
+                    failure.ending.iter_mut().for_each(|ending| ending.is_status_pending = false);
                     self.kill_count += 1;
                     self.has_memory_kill.store(true, Ordering::Relaxed);
                 }

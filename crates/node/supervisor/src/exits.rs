@@ -5,7 +5,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 
 use respare_rank_ipc::ControlBlock;
-use respare_types::ranks::RankFailureKind;
+use respare_types::ranks::{RankFailure, RankFailureKind};
 
 use crate::direct_signals::FORWARDED_SIGNALS;
 use crate::event_loop::ProcessInput;
@@ -17,6 +17,16 @@ use crate::rank::{RankProcess, Stage};
 const SHELL_STATUS_AFTER_SIGKILL: i32 = 128 + libc::SIGKILL;
 /// A shell or the dynamic loader exits with these if it cannot execute the program.
 const LAUNCH_FAILURE_STATUSES: [i32; 2] = [126, 127];
+
+const UNKNOWN_SIGNAL_DESCRIPTION: &str =
+    "ended inside its wrapper without calling exit, probably by a signal";
+
+/// Returns whether SIGKILL has caused `failure`, or can have without the wrapper telling so.
+pub fn may_be_kill(failure: &RankFailure) -> bool {
+    failure.kind == RankFailureKind::Killed
+        || failure.kind == RankFailureKind::Crashed
+            && failure.description.starts_with(UNKNOWN_SIGNAL_DESCRIPTION)
+}
 
 /// Returns whether `process` has exited because it could not execute the program.
 pub(crate) fn is_launch_failure(process: &RankProcess) -> bool {
@@ -132,13 +142,12 @@ impl Worker {
                 describe_signal(signal),
             );
         }
-        let description = "ended inside its wrapper without calling exit, probably by a signal";
         let status = self.ranks[index].process.as_ref().and_then(|process| process.exit_status);
         self.fail_program(
             index,
             RankFailureKind::Crashed,
             get_job_exit_status(status),
-            description.into(),
+            UNKNOWN_SIGNAL_DESCRIPTION.into(),
         );
     }
 }

@@ -46,6 +46,7 @@ pub use respare_staging::{find_first_versions, hold_code_files, remove_undo_log}
 pub use termination_sender::{is_termination_from_rank, record_termination_senders};
 
 pub use config::{RankConfigurator, SupervisorConfig};
+pub use exits::may_be_kill;
 pub use handle::Supervisor;
 pub use sharing::enable_page_sharing;
 pub use spawn::ChildCommand;

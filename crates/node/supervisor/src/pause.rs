@@ -28,7 +28,7 @@ impl Worker {
         let indexes = (0..self.ranks.len())
             .filter(|&index| self.checkpoints.was_paused && self.is_needed_for_copy(index));
         indexes.for_each(|index| self.continue_rank(index));
-        self.repeat_disturbed_restore();
+        self.report_disturbed_restore();
     }
 
     /// Returns whether the rank's memory can be the only copy of its part of a saved shard.
@@ -50,14 +50,20 @@ impl Worker {
         }
     }
 
+    /// Call it when a lost port has returned. Ranks that compute are repeated only if they then hang.
+    pub(crate) fn repeat_disturbed_restore(&mut self) {
+        self.record_port_return();
+        self.report_disturbed_restore();
+    }
+
     /// MPI can have started without a network, and then hangs. These ranks have no work to lose.
-    pub(crate) fn repeat_disturbed_restore(&self) {
+    fn report_disturbed_restore(&self) {
         if self.plan.resume.is_some() && !self.has_reported_computing {
             self.report_interruption("was cut off while it was being restored");
         }
     }
 
-    fn report_interruption(&self, description: &str) {
+    pub(crate) fn report_interruption(&self, description: &str) {
         self.emit_failure(RankFailure {
             rank: self.ranks[0].rank,
             kind: RankFailureKind::Interrupted,

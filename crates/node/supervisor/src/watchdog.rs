@@ -79,6 +79,8 @@ pub(crate) struct Activity {
     /// With images: whether the rank has waited or polled in MPI at `position`.
     pub has_waited_in_mpi: bool,
     stopped_time: Duration,
+    /// Whether the rank was stopped for too long, and lives only until it has copied its state.
+    is_kill_postponed: bool,
     exited_time: Duration,
     broken_channel: Option<(String, Duration)>,
 }
@@ -206,11 +208,15 @@ impl Worker {
         if activity.has_disconnect_timed_out() {
             self.classify_exit(index);
         } else if activity.stopped_time >= failure_timeout && is_needed_for_copy {
-            // A stopped wrapper does not delay the copy, and is killed afterwards.
+            activity.is_kill_postponed = !self.checkpoints.was_paused;
+            // A stopped wrapper does not delay the copy.
             if is_process_stopped(process.get_rank_pid()) {
                 self.continue_rank(index);
             }
-        } else if activity.stopped_time >= failure_timeout {
+        } else if activity.stopped_time >= failure_timeout
+            || activity.is_kill_postponed && !is_needed_for_copy
+        {
+            activity.is_kill_postponed = false;
             process.kill();
             let description = format!("was stopped for {failure_timeout:?} and has been killed");
             self.fail_rank(index, RankFailureKind::Killed, description);

@@ -5,6 +5,7 @@
 //! reports in a second one whether its ranks have waited ever since. Then all waited at once.
 
 pub(crate) mod file_copies;
+mod lost_port;
 mod traffic;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,6 +16,7 @@ use respare_publisher::file_copy::is_copying_file;
 use respare_types::ranks::{RankFailure, RankFailureKind};
 use serde::{Deserialize, Serialize};
 
+use self::lost_port::LostPortMonitor;
 use self::traffic::TrafficMeter;
 use crate::event_loop::TaskResult;
 use crate::generation::Worker;
@@ -92,6 +94,7 @@ pub(crate) struct HangDetector {
     /// Whether the progress is enough to end a series of hangs.
     has_progressed: bool,
     traffic: TrafficMeter,
+    lost_port: LostPortMonitor,
     round: u32,
     /// Whether a round is in progress, and whether the ranks have waited throughout it.
     round_state: Option<bool>,
@@ -99,11 +102,16 @@ pub(crate) struct HangDetector {
 
 impl HangDetector {
     pub fn create_successor(&self) -> Self {
-        Self { history: self.history, ..Self::default() }
+        Self {
+            history: self.history,
+            lost_port: self.lost_port.create_successor(),
+            ..Self::default()
+        }
     }
 
     pub fn record_commit(&mut self) {
         self.history.has_saved_progress |= self.has_progressed;
+        self.lost_port.record_commit();
     }
 
     fn record_progress(&mut self, elapsed: Duration, timeout: Duration) {
@@ -178,6 +186,7 @@ impl Worker {
     }
 
     pub(crate) fn observe_waiting(&mut self, elapsed: Duration) {
+        self.observe_lost_port(elapsed);
         let processes = || self.ranks.iter().flat_map(|rank| &rank.process);
         let controls = processes().flat_map(|process| process.get_control());
         // The end of the initialization is progress, since it shortens the timeout.

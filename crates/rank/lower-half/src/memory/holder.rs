@@ -90,11 +90,12 @@ fn round_to_pages(start: usize, length: usize) -> Range<usize> {
 /// closes the socket after a failure.
 pub(crate) fn start_holder(socket: OwnedFd, mut ranges: Vec<Range<usize>>) -> io::Result<()> {
     let agent_id = rustix::net::sockopt::socket_peercred(&socket)?.pid.as_raw_pid() as usize;
-    // No tag equals the hard limit.
-    let [_, tag_limit] = read_limit(0, libc::RLIMIT_LOCKS)?;
+    // A program that links the rank library has lowered the hard limit to its tag. Otherwise no tag equals it.
+    let [tag, hard_limit] = read_limit(0, libc::RLIMIT_LOCKS)?;
+    let tag_limits = [if tag == hard_limit { 0 } else { hard_limit }, hard_limit];
     let mut name = [0; _];
     name[..HOLDER_NAME.len()].copy_from_slice(HOLDER_NAME.as_bytes());
-    let data = CallData { name, root_path: *b"/\0", tag_limits: [tag_limit; 2] };
+    let data = CallData { name, root_path: *b"/\0", tag_limits };
     let capacity = ranges.len() + MAX_OTHER_CALL_COUNT;
     let mut calls = Vec::<Call>::with_capacity(capacity);
     let calls_address = calls.as_mut_ptr().expose_provenance();
