@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use respare_net::{Accepted, Dialer};
 use respare_shard::BufferPool;
@@ -20,7 +20,6 @@ use crate::{SharedShard, SupervisorConfig, connection};
 /// The first touch of memory stops scaling at about this many threads.
 const MAX_HELPER_THREAD_COUNT: usize = 16;
 const OVERSUBSCRIBED_RANKS_PER_HELPER_THREAD: usize = 8;
-const HELPER_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(1);
 
 /// Dropping it is `shut_down(false)`.
 pub struct Supervisor {
@@ -44,12 +43,12 @@ impl Supervisor {
             true => rank_count.div_ceil(OVERSUBSCRIBED_RANKS_PER_HELPER_THREAD),
             false => rank_count + 1,
         };
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .max_blocking_threads(helper_thread_count.min(MAX_HELPER_THREAD_COUNT))
-            .thread_keep_alive(HELPER_THREAD_KEEP_ALIVE)
-            .thread_name("respare-helper")
-            .build()?;
+        let runtime = respare_net::runtime::build_with_permanent_threads(
+            tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .max_blocking_threads(helper_thread_count.min(MAX_HELPER_THREAD_COUNT))
+                .thread_name("respare-helper"),
+        )?;
         let (sender, receiver) = mpsc::unbounded_channel();
         let inputs = InputSender(sender);
         let incarnation = dialer.get_local_peer().incarnation;
@@ -61,12 +60,11 @@ impl Supervisor {
         runtime.spawn(connection::accept_ranks(listener, inputs.clone()));
         let on_event = Arc::new(on_event);
         let has_direct_termination = Arc::<AtomicBool>::default();
-        let (lease_registry, lease_renewer) =
-            create_lease(config.failure_timeout, crate::watchdog::get_tick_interval(&config));
+        let (lease_registry, lease_renewer) = create_lease();
         let output = spawn_output_service(&config, inputs.clone())?;
         output.set_lease(lease_registry.node_lease.clone());
-        // Staging rejects what a fenced rank writes anywhere else.
-        if !config.unprotected_directories.is_empty() {
+        // A restored rank can come from an agent with other unprotected directories.
+        {
             let _guard = runtime.enter();
             let name = [output.get_socket_name(), lease::SOCKET_SUFFIX].concat();
             runtime.spawn(lease_registry.serve_processes(connection::bind_listener(&name)?));
@@ -109,16 +107,16 @@ impl Supervisor {
         self.has_direct_termination.load(Ordering::Relaxed) && !crate::is_termination_from_rank()
     }
 
-    /// Ends the ranks' leases, or that pause. A long pause stops the ranks and their descendants, and
+    /// Begins or ends the time without a coordinator. A long pause stops the ranks and their descendants, and
     /// then needs a rollback.
     pub fn set_ranks_paused(&self, is_paused: bool) {
-        self.lease_renewer.withhold_leases(is_paused);
         self.inputs.send(Input::SetPaused(is_paused));
     }
 
-    /// After the first call, the ranks suspend themselves unless it is repeated at every heartbeat.
-    pub fn renew_leases(&mut self) {
-        self.lease_renewer.renew_leases(Instant::now());
+    /// After the first call, the ranks suspend themselves at the last `deadline`. Repeat the call
+    /// periodically, since a step of the real-time clock can end the lease earlier.
+    pub fn renew_leases(&mut self, deadline: Instant) {
+        self.lease_renewer.renew_leases(deadline);
     }
 
     /// Reports the end of an outage of a network port.

@@ -184,6 +184,7 @@ impl InitialRecord {
         if let (None, Some(content)) = (&input.copy, &input.first_version.content) {
             let result = File::create_new(&path).and_then(|mut file| {
                 file.write_all(content)?;
+                respare_publisher::nfs::flush_writes(&file)?;
                 input.first_version.attributes.apply(&file)
             });
             result.context("write", &path)?;
