@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use respare_types::Incarnation;
 use respare_types::event::{Outcome, Role};
 use respare_types::ranks::MemoryShortage;
 use respare_types::signal::JobSignal;
@@ -11,6 +12,7 @@ use super::{Coordinator, View};
 use crate::JobState;
 use crate::entry::Entry;
 use crate::message::Report;
+use crate::state::Stripe;
 
 /// The budgets of equal nodes differ by less than this fraction.
 const BUDGET_TOLERANCE_DIVISOR: u64 = 16;
@@ -21,6 +23,10 @@ impl Coordinator {
         state.get_workers().find_map(|worker| {
             let report = self.get_report(worker)?;
             let shortage = report.memory_shortage.as_ref()?;
+            // No cut precedes the publication, so this concerns the copy after a blocking commit.
+            if !self.has_published(state, worker) {
+                return self.decide_delayed_copy(view, worker, shortage);
+            }
             if self.can_replacement_help(state, report, shortage)
                 && let entry @ Entry::Fence { .. } =
                     self.decide_faulty_node(view, worker, &shortage.reason)?
@@ -42,6 +48,23 @@ impl Coordinator {
         })
     }
 
+    /// Replaces `worker`, whose ranks hold its saved shard, if the stripe can lose every worker that may
+    /// still have to copy. Otherwise the worker retries until its own timeout.
+    fn decide_delayed_copy(
+        &self,
+        view: View,
+        worker: Incarnation,
+        shortage: &MemoryShortage,
+    ) -> Option<Entry> {
+        let state = view.state;
+        let may_be_copying =
+            |node| state.members[&node].role == Role::Worker && !self.has_published(state, node);
+        let entry = self.decide_faulty_node(view, worker, &shortage.reason)?;
+        (matches!(entry, Entry::Fence { .. })
+            && state.can_lose(state.get_stripe_of(worker)?, may_be_copying))
+        .then_some(entry)
+    }
+
     fn can_replacement_help(
         &self,
         state: &JobState,
@@ -60,6 +83,18 @@ impl Coordinator {
             bytes >= shortage.required_bytes
                 && (may_be_local || bytes - bytes / BUDGET_TOLERANCE_DIVISOR > own_bytes)
         })
+    }
+
+    /// Returns the least memory beside two shards on a parity node whose stripe can get pieces. Such a node
+    /// has one piece more than a shard in each epoch, as a worker has.
+    pub(super) fn compute_free_parity_bytes(&self, state: &JobState) -> u64 {
+        let shard_bytes = state.saved.map_or(0, |saved| saved.statistics.max_node_state_bytes);
+        let has_vacancy = |stripe: &&Stripe| stripe.slots.iter().any(|slot| slot.holder.is_none());
+        let holders = state.stripes.iter().filter(has_vacancy).flat_map(Stripe::get_holders);
+        let parity_nodes = holders.filter(|node| state.members[node].role == Role::Parity);
+        let budgets =
+            parity_nodes.filter_map(|node| Some(self.get_report(node)?.memory_budget_bytes));
+        budgets.min().map_or(u64::MAX, |bytes| bytes.saturating_sub(2 * shard_bytes))
     }
 
     /// Returns the delay of the next epoch while a worker lacks memory. Each attempt holds all ranks.
