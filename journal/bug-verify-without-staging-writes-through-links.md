@@ -22,9 +22,13 @@ independent copies, so a correct program that writes one and reads the other fai
 
 ## Fix
 
-Open. The finder proposes: Map link targets inside the launch directory to the copy. Copy each file that the user owns,
-whatever its mode, and link only those of other owners. Keep hard links by inode.
+The copy has every file that the user owns or may write, with its hard links, and an absolute symbolic link into the
+launch directory leads to the copy.
+
+## Cost
+
+Read-only inputs in the launch directory now need space in the copy.
 
 ## Test
 
-Case `verify-without-staging-writes-through-links`, which is expected to fail.
+Case `verify-without-staging-writes-through-links`, and `writes_through_links_reach_only_the_copy`.

@@ -1,7 +1,7 @@
 //! Gives the runs a copy of the launch directory where no preloaded library stages their files.
 //!
 //! The copy has its absolute path below `launch/` of the work directory. Each other entry of its ancestors is a
-//! symbolic link to the original, so `../grid` still leads to an input. So is a file that the user may not write.
+//! symbolic link to the original, so `../grid` still leads to an input. So is a file that the user cannot change.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -14,9 +14,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use respare_publisher::attributes::copy_file;
-use respare_publisher::directory::{HIDDEN_DIRECTORY, OWNER_PERMISSIONS, remove_tree_if_present};
+use respare_publisher::directory::{
+    HIDDEN_DIRECTORY, OWNER_PERMISSIONS, find_metadata, remove_tree_if_present,
+};
 use respare_publisher::error::IoTolerance;
 use rustix::fs::{Access, access, statvfs};
+use rustix::process::geteuid;
 
 use crate::outside_files::get_outside_name;
 
@@ -48,6 +51,12 @@ fn get_entry_state(entry: &Metadata) -> EntryState {
     )
 }
 
+/// The owner of a read-only file can make it writable.
+fn is_changeable(path: &Path, entry: &Metadata) -> bool {
+    access(path, Access::WRITE_OK).is_ok()
+        || entry.uid() == geteuid().as_raw() && access(path, Access::READ_OK).is_ok()
+}
+
 /// Returns no entries if the user may not list `directory`, or another process has removed it.
 fn list_children(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let entries = directory.read_dir().tolerate(ErrorKind::PermissionDenied);
@@ -76,6 +85,19 @@ impl LaunchCopy {
         root.iter().chain(original.iter().skip(1)).collect()
     }
 
+    /// Returns the target for the copy of the symbolic `link`, which must not lead into the launch directory.
+    fn map_link_target(&self, link: &Path) -> io::Result<PathBuf> {
+        let target = link.read_link()?;
+        let parent = target.parent().and_then(|parent| parent.canonicalize().ok());
+        let resolved_name = parent.zip(target.file_name()).map(|(parent, name)| parent.join(name));
+        let mut candidates = [resolved_name, link.canonicalize().ok()].into_iter().flatten();
+        let inside_path = candidates.find(|path| path.starts_with(&self.launch_directory));
+        Ok(match inside_path.filter(|_| target.is_absolute()) {
+            Some(path) => self.get_copy_path(&path),
+            None => target,
+        })
+    }
+
     /// Appends `path` and all below it that the copy needs to `entries`, each directory before its entries.
     fn list_originals(
         &self,
@@ -93,8 +115,8 @@ impl LaunchCopy {
         {
             EntryKind::Directory
         } else if is_inside && entry.is_symlink() {
-            EntryKind::Link(path.read_link()?)
-        } else if is_inside && entry.is_file() && access(path, Access::WRITE_OK).is_ok() {
+            EntryKind::Link(self.map_link_target(path)?)
+        } else if is_inside && entry.is_file() && is_changeable(path, &entry) {
             EntryKind::File
         } else {
             EntryKind::Link(path.into())
@@ -123,23 +145,30 @@ impl LaunchCopy {
         let space = statvfs(&self.work_directory).context("cannot inspect the work directory")?;
         ensure!(
             byte_count <= space.f_bavail.saturating_mul(space.f_frsize) / 2,
-            "with --no-stage-relative-paths the runs need a copy of the writable files in {}, whose \
-             {byte_count} bytes exceed half of the free space in {}; make the large inputs read-only, or \
-             give --keep a directory on a larger file system",
+            "with --no-stage-relative-paths the runs need a copy of the files in {}, whose \
+             {byte_count} bytes exceed half of the free space in {}; move the large inputs elsewhere and \
+             link them, or give --keep a directory on a larger file system",
             self.launch_directory.display(),
             self.work_directory.display()
         );
-        for (path, kind, _) in originals {
-            let copy = self.get_copy_path(&path);
-            let result = match kind {
-                EntryKind::Directory => fs::create_dir(&copy),
-                EntryKind::File => copy_file(&path, &copy).map(drop),
-                EntryKind::Link(target) => symlink(target, &copy),
+        let mut first_copies = HashMap::new();
+        for (path, kind, original) in &originals {
+            let (copy, inode) = (self.get_copy_path(path), (original.dev(), original.ino()));
+            let result = match (kind, first_copies.get(&inode)) {
+                (EntryKind::Directory, _) => fs::create_dir(&copy),
+                (EntryKind::File, Some(first_copy)) => fs::hard_link(first_copy, &copy),
+                (EntryKind::File, None) => {
+                    copy_file(path, &copy).map(|_| _ = first_copies.insert(inode, copy))
+                }
+                (EntryKind::Link(target), _) => symlink(target, &copy),
             };
             // Another process can have removed the original.
-            let result =
-                result.and_then(|()| copy.symlink_metadata()).tolerate(ErrorKind::NotFound);
-            let entry = result.with_context(|| format!("cannot copy {}", path.display()))?;
+            let result = result.tolerate(ErrorKind::NotFound);
+            result.with_context(|| format!("cannot copy {}", path.display()))?;
+        }
+        // A new hard link changes the state of the earlier names.
+        for (path, ..) in originals {
+            let entry = find_metadata(&self.get_copy_path(&path))?;
             entries.extend(entry.map(|entry| (path, get_entry_state(&entry))));
         }
         Ok(())
@@ -234,6 +263,30 @@ mod tests {
     use respare_job_control::list_published_files;
 
     use super::*;
+
+    #[test]
+    fn writes_through_links_reach_only_the_copy() {
+        let root = tempfile::tempdir().unwrap();
+        let root = root.path().canonicalize().unwrap();
+        let (launch, work) = (root.join("launch"), root.join("work"));
+        [&launch, &work].iter().try_for_each(fs::create_dir).unwrap();
+        fs::write(launch.join("restart"), "old").unwrap();
+        fs::hard_link(launch.join("restart"), launch.join("hard")).unwrap();
+        symlink(&launch, root.join("alias")).unwrap();
+        symlink(root.join("alias/restart"), launch.join("file")).unwrap();
+        symlink(root.join("alias"), launch.join("directory")).unwrap();
+        symlink(launch.join("missing"), launch.join("dangling")).unwrap();
+        let copy = LaunchCopy::create(&launch, &work).unwrap();
+        for name in ["hard", "file", "directory/restart"] {
+            assert_eq!(fs::read(copy.get_path().join(name)).unwrap(), b"old");
+            fs::write(copy.get_path().join(name), name).unwrap();
+            fs::write(copy.get_path().join("dangling"), name).unwrap();
+            assert_eq!(fs::read_to_string(copy.get_path().join("restart")).unwrap(), name);
+            assert_eq!(fs::read(launch.join("restart")).unwrap(), b"old");
+            assert!(!launch.join("missing").exists());
+            copy.finish_run(&work.join(name)).unwrap();
+        }
+    }
 
     #[test]
     fn each_run_gets_the_originals_and_its_changes_are_collected() {
