@@ -22,9 +22,13 @@ counterpart of directory-rename-reverts-user-chmod.
 
 ## Fix
 
-Open. The finder proposes: if the program has changed the directory's mode in this epoch (the marker `unsealed-mode`),
-take the base from the published directory at that call.
+The marker `unsealed-mode` holds the attributes that the working copy had before the program's first change, which
+include the user's. The seal takes those as the base.
+
+## Cost
+
+Counted: one lookup per sealed directory, and one per `chmod` of a directory.
 
 ## Test
 
-Case `directory-chmod-lost-after-user-chmod`, which is expected to fail.
+Case `directory-chmod-lost-after-user-chmod`.

@@ -24,7 +24,7 @@ only for an update.
 Above the limit for copies, the undo log keeps a removed file by a hard link, if no process can write it and it takes at most an
 eighth of the free space. A rollback renames it back.
 
-A larger file, a truncation and a rename remain (`large-temporary-truncation-not-undone`). A sparse placeholder was rejected: the
+A larger file remains. A truncation and a rename [get a copy](bug-large-temporary-truncation-not-undone.md). A sparse placeholder was rejected: the
 agent does not see a read of a temporary file, so a program that reads the file before it removes it would get zeros. A stop would
 end the many scripts that only clear an earlier job's files.
 

@@ -10,12 +10,18 @@ Before `MPI_Init`, the program truncates an existing temporary file of 257 MiB. 
 
 ## Cause
 
-See that entry.
+staging/src/temporary.rs made no undo entry above 256 MiB for a call that discards the content.
 
 ## Fix
 
-Open. That entry has the rejected options.
+The limit of 256 MiB is gone: any change before `MPI_Init` gets a copy, up to an eighth of the free space. Only a
+removal beyond 256 MiB still prefers a link. A larger file remains, for the reasons in [that
+entry](bug-large-temporary-removal-before-mpi-init-not-undone.md).
+
+## Cost
+
+Counted: one copy of each such file, which keeps its space until the job ends.
 
 ## Test
 
-Case `large-temporary-truncation-not-undone`, which is expected to fail.
+Case `large-temporary-truncation-not-undone`.

@@ -23,9 +23,14 @@ the working copies of the directory, and `list_entries` drops a published child 
 
 ## Fix
 
-Open. The finder proposes: for a listing and a directory rename, call `refresh_entry(child, None, false)` for each
-published child that a whiteout hides.
+A listing and a directory rename validate each published or input entry that a whiteout hides
+(`reveal_recreated_entries`), as a call with its path does.
+
+## Cost
+
+Counted: a listing of a directory that has a working copy reads the published directory once more, and one more marker
+per entry.
 
 ## Test
 
-Case `listing-misses-file-created-after-removal`, which is expected to fail.
+Case `listing-misses-file-created-after-removal`.

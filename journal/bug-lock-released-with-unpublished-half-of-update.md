@@ -24,9 +24,7 @@ changes (by reading).
 The release of a lock that the program has taken with a waiting call is deferred until the publication, also if the file itself
 has unpublished changes.
 
-A lock with `LOCK_NB` or `F_SETLK` is not (`nonblocking-lock-released-with-half-of-update`). HDF5 takes one on every file, and its
-reader fails on a locked file at a ready marker. The publisher could ask for each release between two steps, but it would wait for
-an agent's poll once per file, which is minutes for thousands of files per rank. That was not built.
+A lock with `LOCK_NB` or `F_SETLK` has [its own fix](bug-nonblocking-lock-released-with-half-of-update.md).
 
 ## Cost
 

@@ -19,9 +19,17 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: List the directory before and after, and set `outside_time` if an entry differs that no
-change explains.
+The publisher sums a hash of the names and inode numbers that the epoch does not change, before the first step and after
+the last (`OtherEntries`). If the sums differ, the directory's time counts as another process's.
+
+A directory above 128 KiB is not listed, since each epoch would cost time in proportion to all earlier output. An entry
+that comes and goes within one publication is missed too.
+
+## Cost
+
+Counted: one listing per changed directory and ancestor below the launch directory, and a second if its time has
+changed.
 
 ## Test
 
-Case `publication-hides-time-of-outside-entry`, which is expected to fail.
+Case `publication-hides-time-of-outside-entry`.

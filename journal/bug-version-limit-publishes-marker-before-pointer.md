@@ -30,4 +30,5 @@ files out of the program's order.
 None.
 
 ## Test
+The case holds the publication in its middle, so it fails every time.
 The case `version-limit-publishes-marker-before-pointer`.

@@ -15,6 +15,7 @@ use rustix::fs::{Access, CWD, RenameFlags, access, renameat_with};
 use rustix::io::Errno;
 
 use crate::attributes::Attributes;
+use crate::deferred_locks::DeferredLocks;
 use crate::directory::{
     OutputDirectory, find_metadata, list_directory, remove_file_if_present, report_damage,
 };
@@ -31,6 +32,7 @@ use crate::name::OutputName;
 use crate::nfs;
 use crate::order::FileTime;
 use crate::other_writers::{has_holder, has_writer, keep_displaced_file, report_conflict};
+use crate::outside_directory_changes::OtherEntries;
 use crate::parallel::{SYNCS_PER_THREAD, process_slices};
 use crate::publisher::reach_fault_point;
 use crate::publishing_lock::PublishingLock;
@@ -58,6 +60,7 @@ pub struct ChangeWriter<'a> {
     /// The last step of the name that the current step changes.
     pub(crate) previous_step: Option<Step<'a>>,
     pub(crate) checked_directories: BTreeSet<OutputName>,
+    pub(crate) deferred_locks: DeferredLocks,
     pub(crate) durability: Durability,
     pub(crate) group_sources: GroupSources,
     /// The complete files that wait for their rename, by name.
@@ -98,6 +101,7 @@ impl<'a> ChangeWriter<'a> {
             group_sources: GroupSources::default(),
             previous_step: None,
             checked_directories,
+            deferred_locks: DeferredLocks::default(),
             durability: Durability::new(directory, epoch_duration)?,
             prepared_paths,
             revisions,
@@ -124,9 +128,12 @@ impl<'a> ChangeWriter<'a> {
         {
             return Ok(false);
         }
+        // A change between these two calls is then seen by both, instead of by neither.
+        let other_entries = OtherEntries::read(self.directory, changes)?;
         if !self.is_legacy {
             self.lock.expire_directory_times(changes)?;
         }
+        self.deferred_locks = DeferredLocks::read(self.directory, epoch)?;
         let (directory, lock, group_sources) = (self.directory, self.lock, &self.group_sources);
         let prepared_paths = process_slices(changes, SYNCS_PER_THREAD, |changes| {
             let mut paths = Vec::new();
@@ -152,7 +159,7 @@ impl<'a> ChangeWriter<'a> {
             None => self.apply_last_versions(epoch, changes)?,
         }
         self.prepared_paths.values().try_for_each(|path| remove_file_if_present(path))?;
-        self.lock.publish_directory_times(changes)?;
+        self.lock.publish_directory_times(changes, &other_entries)?;
         self.directory.write_fingerprints(epoch, changes)?;
         self.durability.sync_directories().map(|()| true)
     }

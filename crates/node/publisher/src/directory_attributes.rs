@@ -20,7 +20,7 @@ use crate::error::{IoContext, IoTolerance, Result};
 use crate::extended_attributes::ExtendedAttributes;
 use crate::name::OutputName;
 use crate::nfs;
-use crate::outside_directory_changes::visit_changed_directories;
+use crate::outside_directory_changes::{OtherEntries, visit_changed_directories};
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Change, ChangeKind};
 
@@ -79,7 +79,7 @@ impl PublishingLock {
             if self.directory.has_new_outside_change(&self.directory.staging, name)? {
                 self.remove_program_time(name)?;
             }
-            self.record_directory_time(name, false)
+            self.record_outside_time(name)
         })?;
         let mut changes_by_parent = BTreeMap::<_, Vec<_>>::new();
         for change in changes {
@@ -106,7 +106,11 @@ impl PublishingLock {
 
     /// Gives each directory that `changes` have created the time that the program has set, so that a new
     /// generation finds either that or the time of a later change. Call it after the last of them.
-    pub(crate) fn publish_directory_times(&self, changes: &[Change]) -> Result<()> {
+    pub(crate) fn publish_directory_times(
+        &self,
+        changes: &[Change],
+        other_entries: &OtherEntries,
+    ) -> Result<()> {
         for Change { name, kind, extended_attributes, history, .. } in changes {
             if matches!(kind, ChangeKind::MakeDirectory { .. })
                 && !name.is_root()
@@ -128,7 +132,7 @@ impl PublishingLock {
                 result.tolerate(ErrorKind::PermissionDenied).context("set the time of", &path)?;
             }
         }
-        visit_changed_directories(changes, |name| self.record_directory_time(name, true))
+        visit_changed_directories(changes, |name| self.record_own_time(name, other_entries))
     }
 
     /// Publishes how the program has changed the attributes of the directory `name` since `base`.

@@ -18,6 +18,7 @@ mod change_writer;
 pub mod claim;
 pub mod completion;
 mod copied_publication;
+pub mod deferred_locks;
 pub mod directory;
 mod directory_attributes;
 mod displaced_files;

@@ -2,19 +2,27 @@
 //!
 //! The marker `directory-times/KEY` in the staging directory holds the `TimeRecord` of a directory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io::ErrorKind;
+use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use crate::directory::{OutputDirectory, read_marker};
-use crate::error::Result;
+use crate::error::{IoContext, IoTolerance, Result};
 use crate::hidden_inputs::{get_change_time, get_modification_time};
 use crate::name::OutputName;
+use crate::nfs;
 use crate::order::FileTime;
 use crate::parallel::{SYNCS_PER_THREAD, process_slices};
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Change, ChangeKind};
+use crate::remote::is_anchor_entry_name;
 
 const TIMES_DIRECTORY: &str = "directory-times";
+/// Each publication in a directory lists it, up to this size, which is about 4,000 entries.
+const MAX_LISTED_DIRECTORY_BYTES: u64 = 128 << 10;
 
 #[derive(Clone, Copy, PartialEq)]
 struct TimeRecord {
@@ -95,19 +103,98 @@ pub(crate) fn visit_changed_directories(
     process_slices(&names, SYNCS_PER_THREAD, |names| names.iter().try_for_each(&work)).map(drop)
 }
 
-impl PublishingLock {
-    /// Call it before an epoch changes the directory `name`, and with `is_finished` afterwards.
-    pub(crate) fn record_directory_time(&self, name: &OutputName, is_finished: bool) -> Result<()> {
-        let directory = &self.directory;
-        let record = TimeRecord {
-            outside_time: directory.find_outside_change_time(name)?,
-            own_time: match is_finished {
-                true => Some(directory.read_directory_time(name)?.unwrap_or_default()),
-                false => None,
-            },
+/// The entries that an epoch does not change, in the directories that it does. Only another process changes them.
+pub(crate) struct OtherEntries<'a> {
+    /// The changed names and their ancestors.
+    own_paths: HashSet<&'a Path>,
+    /// The time and the checksum of each listed directory before the epoch's first step.
+    states: HashMap<OutputName, (Option<FileTime>, u64)>,
+}
+
+impl<'a> OtherEntries<'a> {
+    pub fn read(directory: &OutputDirectory, changes: &'a [Change]) -> Result<Self> {
+        let own_paths = changes.iter().flat_map(|it| it.name.as_path().ancestors()).collect();
+        let (entries, states) =
+            (Self { own_paths, states: HashMap::new() }, Mutex::new(HashMap::new()));
+        visit_changed_directories(changes, |name| {
+            let metadata = directory.find_published_metadata(name)?.filter(|it| it.is_dir());
+            let time = metadata.as_ref().map(get_modification_time);
+            let checksum = match metadata {
+                None => Some(0),
+                Some(metadata) if metadata.len() > MAX_LISTED_DIRECTORY_BYTES => None,
+                Some(_) => entries.compute_checksum(directory, name)?,
+            };
+            let state = checksum.map(|checksum| (name.clone(), (time, checksum)));
+            states.lock().expect("no holder panics").extend(state);
+            Ok(())
+        })?;
+        Ok(Self { states: states.into_inner().expect("no holder panics"), ..entries })
+    }
+
+    /// Returns `None` if the directory `name` is absent or unreadable.
+    fn compute_checksum(
+        &self,
+        directory: &OutputDirectory,
+        name: &OutputName,
+    ) -> Result<Option<u64>> {
+        let path = directory.get_published_path(name);
+        let sum_entries = || {
+            let mut sum = 0_u64;
+            for entry in path.read_dir()? {
+                let (entry, mut hasher) = (entry?, DefaultHasher::new());
+                let file_name = entry.file_name();
+                if !self.own_paths.contains(&*name.as_path().join(&file_name))
+                    && !nfs::is_hidden_name(file_name.as_ref())
+                    && !is_anchor_entry_name(&file_name)
+                {
+                    (file_name, entry.ino()).hash(&mut hasher);
+                    sum = sum.wrapping_add(hasher.finish());
+                }
+            }
+            Ok(sum)
         };
-        let marker = get_marker_path(&directory.staging, name);
-        directory.create_staging_parents(&marker)?;
+        let result = nfs::use_current_entry(&path, sum_entries).tolerate(ErrorKind::NotFound);
+        let result =
+            result.tolerate(ErrorKind::NotADirectory).tolerate(ErrorKind::PermissionDenied);
+        Ok(result.context("list", &path)?.flatten().flatten())
+    }
+
+    /// Returns whether one of the directory `name`, which now has `time`, has changed.
+    fn has_changed(
+        &self,
+        directory: &OutputDirectory,
+        name: &OutputName,
+        time: FileTime,
+    ) -> Result<bool> {
+        match self.states.get(name).filter(|(old_time, _)| *old_time != Some(time)) {
+            Some(&(_, old)) => {
+                Ok(self.compute_checksum(directory, name)?.is_some_and(|new| new != old))
+            }
+            None => Ok(false),
+        }
+    }
+}
+
+impl PublishingLock {
+    /// Call it before an epoch changes the directory `name`.
+    pub(crate) fn record_outside_time(&self, name: &OutputName) -> Result<()> {
+        let outside_time = self.directory.find_outside_change_time(name)?;
+        self.write_time_record(name, TimeRecord { outside_time, own_time: None })
+    }
+
+    /// Call it afterwards. The time of another process's change in between is not known, but is no later.
+    pub(crate) fn record_own_time(&self, name: &OutputName, entries: &OtherEntries) -> Result<()> {
+        let time = self.directory.read_directory_time(name)?.unwrap_or_default();
+        let outside_time = match entries.has_changed(&self.directory, name, time)? {
+            true => time,
+            false => self.directory.find_outside_change_time(name)?,
+        };
+        self.write_time_record(name, TimeRecord { outside_time, own_time: Some(time) })
+    }
+
+    fn write_time_record(&self, name: &OutputName, record: TimeRecord) -> Result<()> {
+        let marker = get_marker_path(&self.directory.staging, name);
+        self.directory.create_staging_parents(&marker)?;
         self.write_marker(record.format().as_ref(), &marker)
     }
 }

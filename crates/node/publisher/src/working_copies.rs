@@ -45,21 +45,31 @@ pub fn format_directory_times(metadata: &Metadata) -> String {
     encode_directory_times(metadata).map(|number| number.to_string()).join(" ")
 }
 
-/// The sealed whole files of an epoch with their last names, by the index of the step that ends their use.
-pub(crate) struct SealedLinks<'a>(HashMap<usize, Vec<(&'a OutputName, &'a Path)>>);
+/// What the steps of an epoch release, by their indexes.
+pub(crate) struct SealedLinks<'a> {
+    /// The sealed whole files whose use a step ends, with their last names.
+    files: HashMap<usize, Vec<(&'a OutputName, &'a Path)>>,
+    /// The names that a step completes.
+    names: HashMap<usize, Vec<&'a OutputName>>,
+}
 
 impl<'a> SealedLinks<'a> {
     /// `uses` are in the order of the steps, each with the index of the last step that belongs to it.
     pub fn new(uses: impl Iterator<Item = (usize, &'a OutputName, &'a ChangeKind)>) -> Self {
+        let mut last_indexes = HashMap::new();
         let last_uses = HashMap::<_, _>::from_iter(uses.filter_map(|(index, name, kind)| {
+            last_indexes.insert(name, index);
             let ChangeKind::Replace { content, .. } = kind else { return None };
             Some((content.get_file_name()?, (index, name)))
         }));
-        let mut links = HashMap::<_, Vec<_>>::new();
+        let mut links = Self { files: HashMap::new(), names: HashMap::new() };
         for (file_name, (index, name)) in last_uses {
-            links.entry(index).or_default().push((name, file_name));
+            links.files.entry(index).or_default().push((name, file_name));
         }
-        Self(links)
+        for (name, index) in last_indexes {
+            links.names.entry(index).or_default().push(name);
+        }
+        links
     }
 }
 
@@ -74,7 +84,10 @@ fn has_inode(path: &Path, file: &Metadata) -> Result<bool> {
 impl ChangeWriter<'_> {
     /// Call it once the step with `index` is recorded, also if a predecessor has applied it.
     pub(crate) fn release_links(&mut self, links: &SealedLinks, index: usize) -> Result<()> {
-        for &(name, file_name) in links.0.get(&index).into_iter().flatten() {
+        for name in links.names.get(&index).into_iter().flatten() {
+            self.deferred_locks.release_lock(self.directory, name)?;
+        }
+        for &(name, file_name) in links.files.get(&index).into_iter().flatten() {
             let sealed = self.directory.get_sealed_path().join(file_name);
             match self.release_file(name, &sealed) {
                 // The job's end removes the links that another user owns. An earlier generation is being removed.

@@ -34,7 +34,7 @@ use crate::location::{LocatedCall, Location};
 use crate::path_calls::is_write_open;
 use crate::read_only_directories::replace_working_copy;
 use crate::readers::compare_files;
-use crate::temporary::is_restored_file;
+use crate::temporary::{find_temporary_path, is_restored_file};
 use crate::workspace::{Access, Layer, Workspace};
 
 const DIRECTORY_NAME: &str = "copied-links";
@@ -195,9 +195,14 @@ impl Workspace {
 
     /// Records that the program has made `target` a link to `source`.
     pub fn record_copied_link(&self, source: &Location, target: &Location) -> Result<()> {
-        let Some(source_name) = source.get_name() else { return Ok(()) };
-        let Some(file) = self.find_staged_file(source_name)? else { return Ok(()) };
-        let group = match self.find_member(self.find_staged_file(source_name)?)? {
+        // The kernel makes a link between unstaged paths. A package manager links thousands from its cache.
+        if source.get_name().is_none()
+            && (target.get_name().is_none() || find_temporary_path(source).is_none())
+        {
+            return Ok(());
+        }
+        let Some(file) = self.find_named_file(source)? else { return Ok(()) };
+        let group = match self.find_member(self.find_named_file(source)?)? {
             Some(member) => self.check_written_member(&member).map(|()| member.group)?,
             None => {
                 let group = self.get_copied_links_path().join(generate_unique_name("group"));
@@ -205,7 +210,9 @@ impl Workspace {
                 self.mark_writable(&group, &file).map(|()| group)?
             }
         };
-        target.get_name().map_or(Ok(()), |name| self.replace_identity(name, Some(source_name)))?;
+        if let Some((source, target)) = source.get_name().zip(target.get_name()) {
+            self.replace_identity(target, Some(source))?;
+        }
         self.add_member(&group, &file)?;
         self.find_named_file(target)?.map_or(Ok(()), |file| self.add_member(&group, &file))
     }
@@ -234,12 +241,13 @@ impl Workspace {
     }
 
     /// Runs before a rank makes `call`. Follows the opens of all members, and the names of the unstaged ones.
+    /// Returns whether `call` renames a file to another of its names, which changes nothing.
     pub fn check_copied_link_call(
         &mut self,
         call: &PathCall,
         LocatedCall { source, target }: &LocatedCall,
         may_use_files: bool,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let is_unstaged = |location: &Location| location.get_name().is_none();
         let source = source.as_ref().map(|it| &it.location);
         let is_relevant = match call {
@@ -247,13 +255,19 @@ impl Workspace {
                 is_unstaged(&target.location)
                     || target.entry.as_ref().is_some_and(|entry| entry.metadata.is_file())
             }
-            PathCall::Rename { .. } | PathCall::RemoveFile { .. } => {
-                is_unstaged(&target.location) || source.is_some_and(is_unstaged)
+            PathCall::Rename { .. } => {
+                target.entry.is_some()
+                    || is_unstaged(&target.location)
+                    || source.is_some_and(is_unstaged)
+            }
+            PathCall::RemoveFile { .. } => is_unstaged(&target.location),
+            PathCall::Link { .. } => {
+                is_unstaged(&target.location) && source.is_some_and(is_unstaged)
             }
             _ => false,
         };
         if !is_relevant || !self.has_copied_links()? {
-            return Ok(());
+            return Ok(false);
         }
         let find_member = |this: &Self, location: &Location| {
             // Only the caller may be unable to reach an unstaged path, and it then gets that error.
@@ -271,25 +285,29 @@ impl Workspace {
         };
         if let PathCall::Open { flags, .. } = *call {
             let member = find_member(self, &target.location)?;
-            return member.map_or(Ok(()), |member| self.check_open(&member, flags as i32));
+            return member.map_or(Ok(()), |it| self.check_open(&it, flags as i32)).map(|()| false);
         }
         // An image installs the content that the file had at the cut.
         if matches!(source, Some(Location::Unstaged(path, _)) if is_restored_file(path)) {
-            return Ok(());
+            return Ok(false);
         }
-        let find_unstaged = |location: Option<&Location>| {
-            location.filter(|it| is_unstaged(it)).map_or(Ok(None), |it| find_member(self, it))
-        };
-        let (moved, removed) = (find_unstaged(source)?, find_unstaged(Some(&target.location))?);
-        // The rename of a file to one of its own names changes nothing.
-        if let Some(member) = removed
-            && moved.as_ref().is_none_or(|moved| moved.file.id != member.file.id)
-        {
+        let moved = source.map_or(Ok(None), |source| find_member(self, source))?;
+        let removed = find_member(self, &target.location)?;
+        let is_same_file =
+            moved.iter().zip(&removed).any(|(left, right)| left.group == right.group);
+        let may_replace =
+            matches!(call, PathCall::Rename { flags: 0, .. } | PathCall::RemoveFile { .. });
+        if is_same_file || removed.is_some() && !may_replace {
+            return Ok(may_replace);
+        }
+        // `release_copied_link` follows the staged names.
+        let [moved, removed] = [moved, removed].map(|it| it.filter(|it| it.file.layer.is_none()));
+        if let Some(member) = removed {
             self.release_member(&member)?;
             // The next file of that name can get the inode number within one tick of the clock.
             self.remove_member_markers(&member.group, member.file.get_marker_name().as_ref())?;
         }
-        let Some(member) = moved else { return Ok(()) };
+        let Some(member) = moved else { return Ok(false) };
         self.check_written_member(&member)?;
         let NamedFile { path, metadata, .. } = &member.file;
         let file = match (&target.location, call) {
@@ -303,7 +321,7 @@ impl Workspace {
             }
             _ => None,
         };
-        file.map_or(Ok(()), |file| self.add_renamed_member(&member, &file))
+        file.map_or(Ok(()), |file| self.add_renamed_member(&member, &file)).map(|()| false)
     }
 
     /// Fails if the program is about to read `member`, which lacks a write through another name of its group.

@@ -56,6 +56,7 @@ impl Workspace {
         self.refresh_directory_mode(name)?;
         self.add_owner_permissions(name)?;
         opened_names.push(name.clone());
+        self.reveal_recreated_entries(name)?;
         let entries = self.list_entries(name)?;
         // The publisher could not remove these entries.
         if let Some(published) = self.find_published(name)?.filter(|_| !entries.is_empty())

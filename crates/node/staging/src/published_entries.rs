@@ -2,19 +2,20 @@
 //! directory. `origins` does the same for regular files.
 //!
 //! The marker `KEY.published` has the epoch from which on the working copy has a published twin. The
-//! flag `KEY.unsealed-mode` says that the program has changed the attributes of a directory since then.
+//! marker `KEY.unsealed-mode` has the attributes of a directory before the program's first change of them since then.
 
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
 use respare_output_client::protocol::PathCall;
-use respare_publisher::attributes::copy_inherited_attributes;
+use respare_publisher::attributes::{Attributes, copy_inherited_attributes};
 use respare_publisher::directory::{
     list_directory, read_marker, read_number_marker, remove_file_if_present,
 };
 use respare_publisher::error::{IoContext, IoTolerance, Result};
 use respare_publisher::name::OutputName;
+use respare_publisher::nfs;
 use respare_publisher::publishing_lock::PublishingLock;
 use respare_types::Epoch;
 
@@ -29,7 +30,15 @@ const NON_OWNER_BITS: u32 = libc::S_ISGID | libc::S_ISVTX | 0o077;
 impl Workspace {
     /// Call it before the program changes the attributes of the directory `name`.
     pub fn mark_unsealed_mode(&self, name: &OutputName) -> Result<()> {
-        self.create_marker(&self.get_marker_path(name, UNSEALED_MODE_SUFFIX), "true")
+        let Some(copy) = self.find_staged(name)? else { return Ok(()) };
+        let value = Attributes::from_metadata(&copy.metadata).format();
+        self.create_marker(&self.get_marker_path(name, UNSEALED_MODE_SUFFIX), value)
+    }
+
+    /// Returns the attributes that the program has changed, which include those that another process had set.
+    pub fn read_replaced_attributes(&self, name: &OutputName) -> Result<Option<Attributes>> {
+        let value = read_marker(&self.get_marker_path(name, UNSEALED_MODE_SUFFIX))?;
+        Ok(value.and_then(|value| Attributes::parse(value.to_str()?)))
     }
 
     /// Gives the working copy of the directory `name` the permissions and the group that another process has set.
@@ -78,7 +87,8 @@ impl Workspace {
         };
         match entry {
             Some(entry) if is_listing && entry.metadata.is_dir() => {
-                self.evict_removed_entries(name)
+                self.evict_removed_entries(name)?;
+                self.reveal_recreated_entries(name)
             }
             // A new entry inherits from the working copy of its parent.
             None if is_creation => match name.get_parent().filter(|parent| !parent.is_root()) {
@@ -107,6 +117,37 @@ impl Workspace {
                 && !self.has_held_flag(&child)?
             {
                 self.refresh_entry(&child, Some(&entry), false)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets a listing of the directory `name` have the files that another process has created under a name that
+    /// the program has removed.
+    pub fn reveal_recreated_entries(&self, name: &OutputName) -> Result<()> {
+        // A removal gives the parent a working copy.
+        if self.find_staged(name)?.is_none() {
+            return Ok(());
+        }
+        let mut children = Vec::new();
+        for lower in [self.find_published(name)?, self.find_input(name)?].into_iter().flatten() {
+            let paths =
+                if lower.metadata.is_dir() { list_directory(&lower.path)? } else { Vec::new() };
+            let paths =
+                paths.iter().filter_map(|path| Some(name.as_path().join(path.file_name()?)));
+            children.extend(paths.filter_map(|path| OutputName::from_path(&path)));
+        }
+        let find_removed = |child| Ok(self.read_whiteout(&child)?.map(|_| child));
+        let removed = nfs::run_in_snapshot(|| {
+            children
+                .into_iter()
+                .map(find_removed)
+                .filter_map(Result::transpose)
+                .collect::<Result<Vec<_>>>()
+        })?;
+        for child in removed {
+            if self.find_staged(&child)?.is_none() {
+                self.refresh_entry(&child, None, false)?;
             }
         }
         Ok(())

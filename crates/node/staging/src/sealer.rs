@@ -196,6 +196,9 @@ impl Sealer {
                 }
                 Some(entry) if entry.metadata.is_dir() || entry.metadata.is_symlink() => {
                     self.versions.insert(name.clone(), Version::NoFile);
+                    if let Some(base) = self.directory_attributes.get_mut(name) {
+                        *base = workspace.read_replaced_attributes(name)?.unwrap_or(*base);
+                    }
                     workspace.write_published_marker(name, epoch)?;
                     Some(seal_directory_or_link(&entry)?)
                 }

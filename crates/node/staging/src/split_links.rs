@@ -98,7 +98,9 @@ impl Workspace {
         located @ LocatedCall { source, target }: &LocatedCall,
         may_use_files: bool,
     ) -> Result<Option<Reply>> {
-        self.check_copied_link_call(call, located, may_use_files)?;
+        if self.check_copied_link_call(call, located, may_use_files)? {
+            return Ok(Some(Reply::Done));
+        }
         let is_write = match *call {
             PathCall::Open { flags, .. } => {
                 is_write_open(flags as i32) && flags as i32 & libc::O_EXCL == 0

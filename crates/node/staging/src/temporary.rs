@@ -33,8 +33,8 @@ const MIN_EARLY_UNDO_BYTES: u64 = 4 << 20;
 /// It keeps more in up to this fraction of the available space. A script that removes an earlier job's
 /// large files must get their space.
 const AVAILABLE_SPACE_DIVISOR: u64 = 8;
-/// The limit of the copies for a call that discards the content, which a repeated call rarely needs.
-const MAX_DISCARDED_UNDO_BYTES: u64 = 256 << 20;
+/// Beyond this much content, a removed file is kept by a link if possible.
+const MAX_REMOVED_COPY_BYTES: u64 = 256 << 20;
 /// This file among the links to the logs tells the preloaded library that writes without `O_APPEND` can have one.
 const OVERWRITES_MARKER: &str = "overwrites";
 const MPI_LIBRARY_PREFIXES: [&str; 3] = ["libmpi", "libopen-pal", "libpmix"];
@@ -390,19 +390,18 @@ impl TemporaryPaths {
             let entry = is_before_images.then(|| path.symlink_metadata().ok()).flatten();
             let length = entry.filter(|entry| entry.is_file()).map_or(0, |entry| entry.len());
             let total_bytes = self.early_undo_bytes + length;
-            let is_update = self.call_effect == CallEffect::Update;
-            let has_space = || total_bytes <= get_available_bytes(path) / AVAILABLE_SPACE_DIVISOR;
             if length == 0
                 || total_bytes <= MIN_EARLY_UNDO_BYTES
-                || (is_update || total_bytes <= MAX_DISCARDED_UNDO_BYTES) && has_space()
+                || total_bytes <= get_available_bytes(path) / AVAILABLE_SPACE_DIVISOR
             {
+                let may_link = self.call_effect == CallEffect::Unlink
+                    && length > 0
+                    && total_bytes > MAX_REMOVED_COPY_BYTES;
                 self.early_undo_bytes = total_bytes;
-                change.has_undo_entry = undo_log.add_entry(path)?;
-            } else if is_update {
+                change.has_undo_entry =
+                    may_link && undo_log.add_linked_file(path)? || undo_log.add_entry(path)?;
+            } else if self.call_effect == CallEffect::Update {
                 change.has_undo_entry = undo_log.add_uncopied_file(path)?;
-            } else if self.call_effect == CallEffect::Unlink && has_space() {
-                self.early_undo_bytes = total_bytes;
-                change.has_undo_entry = undo_log.add_linked_file(path)?;
             }
         }
         if !self.is_logged_call {

@@ -3,14 +3,17 @@
 //! An epoch that is sealed while the program holds an exclusive lock publishes half of a critical section. The
 //! next holder outside the job must see the rest too, so the agent keeps its lock, and requests an epoch.
 //!
-//! The lock of a file that has unpublished changes itself is kept only if the program has taken it with a call
-//! that waits. HDF5 does not wait, and its reader can start at a ready marker in the middle of the publication.
+//! If the program has not waited for its lock, the next holder may not wait either, and can start at a ready marker
+//! in the middle of the publication. So the publisher ends that release directly after the file's last step. HDF5
+//! takes such a lock on every file, which would cost an epoch each, so that of a changed HDF5 file is not kept.
 
-use std::fs::{self, Metadata};
-use std::path::PathBuf;
+use std::fs::{self, File, Metadata};
+use std::os::unix::fs::{FileExt, symlink};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use respare_publisher::deferred_locks::get_published_marker_path;
 use respare_publisher::directory::{is_present, remove_file_if_present};
 use respare_publisher::revision::Revision;
 use respare_types::Epoch;
@@ -19,6 +22,8 @@ use respare_types::Epoch;
 const SEAL_TIMEOUT: Duration = Duration::from_secs(15);
 /// A requested epoch can be sealed in the next critical section, so this bounds their cost.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_secs(60);
+
+const HDF5_SIGNATURE: [u8; 8] = *b"\x89HDF\r\n\x1a\n";
 
 pub type EpochRequester = Arc<dyn Fn() + Send + Sync>;
 
@@ -43,6 +48,36 @@ pub struct DeferredRelease {
     pub copy_path: Option<PathBuf>,
     /// Of the marker with which another agent of the job asks for the lock.
     pub request_path: PathBuf,
+    /// Of the marker in [`respare_publisher::deferred_locks`]; `None` for a directory.
+    pub marker_path: Option<PathBuf>,
+    /// Whether the release waits only for the last step of its own file.
+    ends_with_file: bool,
+    marker: Option<Marker>,
+}
+
+/// Dropping it tells the publisher that it need not wait.
+struct Marker(PathBuf);
+
+impl Marker {
+    fn create(path: &Path, epoch: Epoch) -> Option<Self> {
+        // An agent that has failed can have left one.
+        remove_file_if_present(path).ok()?;
+        symlink(epoch.to_string(), path).ok().map(|()| Self(path.into()))
+    }
+}
+
+impl Drop for Marker {
+    fn drop(&mut self) {
+        // After an error, the publisher waits for its timeout.
+        _ = remove_file_if_present(&self.0);
+        _ = remove_file_if_present(&get_published_marker_path(&self.0));
+    }
+}
+
+fn is_hdf5_file(path: &Path) -> bool {
+    let mut bytes = [0; HDF5_SIGNATURE.len()];
+    File::open(path).and_then(|file| file.read_exact_at(&mut bytes, 0)).is_ok()
+        && bytes == HDF5_SIGNATURE
 }
 
 impl DeferredRelease {
@@ -64,7 +99,11 @@ impl DeferredRelease {
     pub fn record_seal(&mut self, epoch: Epoch) {
         self.state = match self.state {
             State::Unsealed | State::Held => State::Held,
-            State::Released | State::Requested(_) => State::Sealed(epoch),
+            State::Released | State::Requested(_) => {
+                let path = self.marker_path.as_ref().filter(|_| self.ends_with_file);
+                self.marker = path.and_then(|path| Marker::create(path, epoch));
+                State::Sealed(epoch)
+            }
             sealed @ State::Sealed(_) => sealed,
         };
     }
@@ -79,9 +118,13 @@ impl DeferredRelease {
     /// Call it while the program has no lock. `published` is the file that the agent has locked exclusively.
     pub fn record_release(&mut self, published: Option<Metadata>) {
         let may_keep_lock = |file: Metadata| {
-            let copy = self.copy_path.iter().find_map(|path| fs::metadata(path).ok());
-            self.is_blocking
-                || copy.is_none_or(|copy| Revision::from_metadata(&copy).matches(&file))
+            let is_changed = |path: &&Path| {
+                fs::metadata(path).is_ok_and(|it| !Revision::from_metadata(&it).matches(&file))
+            };
+            let changed_copy =
+                self.copy_path.as_deref().filter(|_| !self.is_blocking).filter(is_changed);
+            self.ends_with_file = changed_copy.is_some();
+            !changed_copy.is_some_and(is_hdf5_file)
         };
         self.state = match self.state {
             State::Held
@@ -93,8 +136,16 @@ impl DeferredRelease {
             State::Unsealed | State::Held => State::Unsealed,
             State::Requested(time) if time.elapsed() > SEAL_TIMEOUT => State::Unsealed,
             _ if is_present(&self.request_path) => State::Unsealed,
+            _ if self.marker.as_ref().is_some_and(|marker| !is_present(&marker.0)) => {
+                State::Unsealed
+            }
             state => state,
         };
+    }
+
+    /// Call it once the proxy has only the program's locks.
+    pub fn confirm_release(&mut self) {
+        self.marker = None;
     }
 }
 

@@ -140,6 +140,13 @@ impl Workspace {
         entry.release.copy_path =
             (!target.is_directory).then(|| self.get_staged_path(&target.name));
         entry.release.request_path = self.get_request_path(&target.key);
+        entry.release.marker_path =
+            (!target.is_directory).then(|| self.directory.get_deferred_lock_path(&target.name));
+        entry
+            .release
+            .marker_path
+            .iter()
+            .try_for_each(|it| self.directory.create_staging_parents(it))?;
         let inode = target.published.as_ref().map(|entry| entry.metadata.ino());
         if entry.proxy.as_ref().is_none_or(|proxy| proxy.published_inode != inode) {
             let proxy = self.open_proxy(&target.key, target.published.as_ref())?;

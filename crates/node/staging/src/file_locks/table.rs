@@ -126,6 +126,7 @@ impl TableEntry {
                 let _ = proxy.acquire_lock(lock);
             }
         }
+        self.release.confirm_release();
         !locks.is_empty() || !self.final_proxies.is_empty()
     }
 }
