@@ -23,9 +23,14 @@ stops the job, since it assumes that "an earlier `read` would have refreshed it"
 
 ## Fix
 
-Open. The finder proposes: Call `prepare_read` for the source of these calls, for `fstat`, and for `lseek` with
-SEEK_END, SEEK_DATA or SEEK_HOLE.
+`fstat`, `lseek` from the end, `copy_file_range`, `sendfile`, `splice`, `preadv2` and `__pread_chk` look for an edit as
+`read` does. `fseek` from the end and `ioctl` do not.
+
+## Cost
+
+Counted: for a descriptor of a working copy, such a call costs what a read does: one `stat` at most every 50
+microseconds, and one request per second.
 
 ## Test
 
-Case `copy-from-open-input-misses-user-edit`, which is expected to fail.
+Case `copy-from-open-input-misses-user-edit`.

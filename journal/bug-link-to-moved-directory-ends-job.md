@@ -24,9 +24,15 @@ the rest is in the moved directory.
 
 ## Fix
 
-Open. The finder proposes: At the seal, return `OutputError::Outdated` if a published ancestor of a changed name, which
-the program has not itself created or replaced, is gone or no longer a directory.
+A seal rolls the job back if an ancestor of a changed name was published as a directory and is now a link or a file.
+
+A directory that is just gone is still created again for the new files. After a rollback the program's creation would
+fail, although it has succeeded before the user's move.
+
+## Cost
+
+Counted: one lookup per ancestor of the changed names and seal.
 
 ## Test
 
-Case `link-to-moved-directory-ends-job`, which is expected to fail.
+Case `link-to-moved-directory-ends-job`.

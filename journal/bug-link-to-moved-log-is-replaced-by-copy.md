@@ -22,9 +22,13 @@ the publisher replaces the link without a conflict.
 
 ## Fix
 
-Open. The finder proposes: Count a published entry of another type than the origin's as a lost base, and roll back; let
-the publisher refuse to replace an entry that the program has not seen.
+The seal counts a published entry of another type as a lost base, also after a truncating open, so the job rolls back.
+See [outside-edits-design.md](outside-edits-design.md).
+
+## Cost
+
+A rollback per such move. Counted: two lookups per file that a seal replaces whole.
 
 ## Test
 
-Case `link-to-moved-log-is-replaced-by-copy`, which is expected to fail.
+Case `link-to-moved-log-is-replaced-by-copy`.

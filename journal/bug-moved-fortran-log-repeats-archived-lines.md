@@ -24,8 +24,13 @@ Frequency: 3 of 3; control 0 of 1.
 
 ## Fix
 
-Open. The finder proposes: Check every `Replace` whose history is not `is_replaced` and whose origin has a revision.
+The seal checks the base of every whole file that the program has not itself truncated or replaced, whatever the flags
+of its open. See [outside-edits-design.md](outside-edits-design.md).
+
+## Cost
+
+See [bug-link-to-moved-log-is-replaced-by-copy.md](bug-link-to-moved-log-is-replaced-by-copy.md).
 
 ## Test
 
-Case `moved-fortran-log-repeats-archived-lines`, which is expected to fail.
+Case `moved-fortran-log-repeats-archived-lines`.

@@ -23,9 +23,13 @@ the same gap for a closed file.
 
 ## Fix
 
-Open. The finder proposes: Check every `Replace` that the program has not itself made by a new file, and report
-`report_write_to_moved_file` if it was held.
+The job stops, as the manual says and as it does after a smaller write. The check is that of
+[bug-moved-fortran-log-repeats-archived-lines.md](bug-moved-fortran-log-repeats-archived-lines.md).
+
+## Cost
+
+See there.
 
 ## Test
 
-Case `rewrite-of-moved-open-file-recreates-its-name`, which is expected to fail.
+Case `rewrite-of-moved-open-file-recreates-its-name`.

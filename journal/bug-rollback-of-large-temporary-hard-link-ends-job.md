@@ -14,14 +14,18 @@ the 20 lines of the lost steps.
 
 ## Cause
 
-The undo log saves no copy of such a file, only its revision. `InodeHistory::check_uncopied_version` ends the job if the file has
-changed since and has several names, because a restore by name would separate them.
+The undo log saves no copy of such a file, only its revision. The rollback ended the job if the file had changed since
+and had several names, because a restore by name would separate them.
 
 ## Fix
 
-Open. If the job has only appended, a truncation to the saved length could undo that without a copy.
+If all that follows the saved length consists of the job's logged appends, the rollback truncates the file
+(`InodeHistory::truncate_appends`). After any other change it still stops.
+
+## Cost
+
+Counted: the rollback reads the appended bytes once.
 
 ## Test
 
-Case `rollback-of-large-temporary-hard-link-ends-job`, which is expected to fail. The rank makes no MPI call between
-its lost appends and the kill, and `--step-timeout` prevents a forced cut, so no epoch can save those appends.
+Case `rollback-of-large-temporary-hard-link-ends-job`.

@@ -21,12 +21,12 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 ## Fix
 
 A version without a copy holds the file's revision. If the file has several names and has changed since, the rollback ends the job
-and names it (`InodeHistory::check_uncopied_version`). Without a copy, no restore can give the other names the saved content in
+and names it. Without a copy, no restore can give the other names the saved content in
 general.
 
 ## Cost
 
-Such a job stops instead of finishing with a wrong second name, also where a truncation could have undone its appends.
+Such a job stops instead of finishing with a wrong second name, unless [it has only appended](bug-rollback-of-large-temporary-hard-link-ends-job.md).
 
 ## Test
 

@@ -24,9 +24,20 @@ job's own renames. A restore also returns by name, without the directory's ident
 
 ## Fix
 
-Open. The finder proposes: Record the published inode of a held directory. If its name no longer leads there, follow it
-through a descriptor that the agent holds, or end the job before anything is published.
+The publisher records the inode of a directory that a rank has entered before its publication. If a call starts in that
+working copy and the name has another inode or none, the agent searches the neighbors and then the launch directory for
+2 s, and starts the call there (staging/src/moved_working_directories.rs). If it finds nothing and another directory has
+the name, the job stops.
+
+A descriptor that the agent holds was rejected: it could open one only some time after the publication, and the user can
+be faster.
+
+Unpublished changes, directory descriptors and a restore to an epoch from before the rename still use the old name.
+
+## Cost
+
+Counted: one lookup per new directory at its publication, and two per call from such a working directory.
 
 ## Test
 
-Case `working-directory-misses-user-rename`, which is expected to fail.
+Case `working-directory-misses-user-rename`.

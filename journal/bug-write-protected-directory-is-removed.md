@@ -23,9 +23,17 @@ and the publisher adds the owner's permissions to a directory that it changes.
 
 ## Fix
 
-Open. The finder proposes: Record the owner's bits that the job has last published, and take over any others, also for
-the parent of a removal or creation. Let the publisher add permissions only if the program's call had them.
+The job publishes all of the owner's permissions until its end, so any that the published directory lacks are the user's
+change. `refresh_owner_permissions` records them as for a directory that was read-only before the job, and each
+creation, removal and rename refreshes its parent.
+
+The reverse remains: the user's `chmod u+w` of a directory that the program has made read-only changes nothing on the
+disk, so it cannot be seen.
+
+## Cost
+
+Counted: three lookups per removal and rename, and one more per creation.
 
 ## Test
 
-Case `write-protected-directory-is-removed`, which is expected to fail.
+Case `write-protected-directory-is-removed`.

@@ -10,6 +10,7 @@ Listings and directory renames also trusted working copies of directories and li
 - `OutputError::Outdated` fails a round as a crash does. The seal returns it for a vanished working copy, and for a change that
   builds on a published file which is gone or empty (staging/src/vanished_copies.rs). The repeated calls then meet the files as they
   are, as in a plain run in which the user was earlier. Two writers of one file stay a conflict.
+- The base of a change is the published file, unless the program has replaced it, and its ancestors. A link in the place of either is a lost base too.
 - A file that was held at the last seal is the exception: the rollback would restore that descriptor and repeat the write, so the job ends.
 - The seal refreshes a held, unchanged copy, as `read` does. It still stops for a mapping, and for an inode that no call has seen, where an edit
   cannot be told from a replacement.
@@ -17,6 +18,11 @@ Listings and directory renames also trusted working copies of directories and li
 
 Publishing only the appended bytes as a new file was rejected for the seal: offsets and lengths that the program has seen would be wrong, and
 a rollback needs no new kind of change.
+
+## Test
+
+Case `random-calls-of-program-and-user` compares seeded calls of two ranks, and changes by the user between them, with `mpiexec`. It also covers
+hard links and open descriptors. It lacks changes by the user of open files, or before a publication, whose results the manual leaves open.
 
 ## Cost
 

@@ -84,7 +84,7 @@ pub(crate) fn change_group(file: &File, group_id: u32) -> io::Result<bool> {
 }
 
 /// Returns the argument of `utimensat` that sets only the modification time.
-pub(crate) fn create_timestamps((tv_sec, tv_nsec): FileTime) -> Timestamps {
+pub fn create_timestamps((tv_sec, tv_nsec): FileTime) -> Timestamps {
     let last_access = Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT };
     Timestamps { last_access, last_modification: Timespec { tv_sec, tv_nsec } }
 }

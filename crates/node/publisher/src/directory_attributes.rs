@@ -120,6 +120,9 @@ impl PublishingLock {
                 self.remove_program_time(name)?;
             }
             // Only the change of a new directory has extended attributes.
+            if matches!(kind, ChangeKind::MakeDirectory { .. }) && extended_attributes.is_some() {
+                self.record_working_directory(name)?;
+            }
             if let ChangeKind::MakeDirectory { attributes } = kind
                 && let Some(time) = attributes.modified
                 && extended_attributes.is_some()

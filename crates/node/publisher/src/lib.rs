@@ -84,6 +84,7 @@ mod version_content;
 mod versions;
 pub mod voter_addresses;
 pub mod working_copies;
+pub mod working_directories;
 
 pub use blocking_writer::BlockingWriter;
 pub use claim::{

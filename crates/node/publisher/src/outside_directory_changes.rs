@@ -137,6 +137,9 @@ impl<'a> OtherEntries<'a> {
         directory: &OutputDirectory,
         name: &OutputName,
     ) -> Result<Option<u64>> {
+        if !directory.find_published_metadata(name)?.is_some_and(|it| it.is_dir()) {
+            return Ok(None);
+        }
         let path = directory.get_published_path(name);
         let sum_entries = || {
             let mut sum = 0_u64;

@@ -15,7 +15,6 @@ use std::fs::{self, Metadata};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
 use respare_output_client::open_files::convert_staged_name;
 use respare_output_client::protocol::PathCall;
@@ -28,6 +27,7 @@ use respare_publisher::name::OutputName;
 use respare_publisher::order::NameEvent;
 use respare_publisher::record::Change;
 use respare_publisher::revision::Revision;
+use respare_publisher::working_directories::compute_entry_id;
 
 use crate::held_orphans::is_open_for_writing;
 use crate::location::{LocatedCall, Location};
@@ -54,9 +54,7 @@ struct NamedFile {
 
 impl NamedFile {
     fn from_unstaged_path(path: &Path, metadata: Metadata) -> Option<Self> {
-        // The creation time tells it from a later file with its inode number.
-        let age = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let id = metadata.ino() ^ (age.unwrap_or_default().as_nanos() as u64).reverse_bits();
+        let id = compute_entry_id(&metadata);
         let name = OutputName::from_path(path).filter(|_| metadata.is_file())?;
         Some(Self { name, layer: None, path: path.into(), metadata, id })
     }

@@ -92,7 +92,7 @@ impl Workspace {
     }
 
     /// Redirects `call` if a restored rank makes it on an orphan of an earlier generation, or on a file
-    /// that has lost its name since.
+    /// or in a working directory that has lost its name since.
     pub fn redirect_orphan_path(
         &mut self,
         call: &PathCall,
@@ -100,7 +100,10 @@ impl Workspace {
     ) -> Result<Option<PathCall>> {
         let Some(inode) = self.parse_orphan_path(&call.get_path().0.path) else {
             let path = self.find_moved_file(&call.get_path().0.path, must_wait)?;
-            return Ok(path.map(|path| replace_call_path(call, path)));
+            return match path {
+                Some(path) => Ok(Some(replace_call_path(call, path))),
+                None => self.redirect_working_directory(call),
+            };
         };
         if must_wait {
             return Err(OutputError::Frozen);

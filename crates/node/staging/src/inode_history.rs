@@ -13,7 +13,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
-use std::io::{self, ErrorKind, Seek};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
@@ -21,10 +21,13 @@ use std::time::Instant;
 
 use respare_coding::compute_checksum;
 use respare_output_client::open_files::HIDDEN_DIRECTORY;
-use respare_publisher::attributes::{copy_file, open_for_reading, open_handle, reopen_handle};
+use respare_publisher::attributes::{
+    copy_file, create_timestamps, open_for_reading, open_handle, reopen_handle,
+};
 use respare_publisher::error::IoTolerance;
 use respare_publisher::revision::Revision;
 use respare_types::{Epoch, Generation};
+use rustix::fs::futimens;
 use walkdir::WalkDir;
 
 use crate::append_log::Writes;
@@ -147,14 +150,36 @@ impl InodeHistory {
         }
     }
 
-    /// Fails if the file at `path` has changed since `version`, which has no copy, and has another name.
-    pub fn check_uncopied_version(version: &Path, path: &Path) -> io::Result<()> {
+    /// Returns whether the file at `path` has changed since `version`, which has no copy, and has another name.
+    pub fn has_uncopied_change(version: &Path, path: &Path) -> io::Result<bool> {
         let file = path.symlink_metadata()?;
-        if file.nlink() == 1
-            || !version.is_symlink()
-            || version.read_link()? == Path::new(&Revision::from_metadata(&file).format())
+        Ok(file.nlink() > 1
+            && version.is_symlink()
+            && version.read_link()? != Path::new(&Revision::from_metadata(&file).format()))
+    }
+
+    /// Undoes such a change, or fails unless it consists of appends among `writes`, those of the job.
+    pub fn truncate_appends(
+        version: &Path,
+        path: &Path,
+        writes: Option<Writes<'_>>,
+    ) -> io::Result<()> {
+        let revision = version.read_link()?.to_str().and_then(Revision::parse);
+        let mut file = open_for_reading(path)?;
+        if let Some((Revision { length, modified, .. }, writes)) = revision.zip(writes)
+            && writes.overwrites.is_empty()
+            && file.metadata()?.len() > length
         {
-            return Ok(());
+            let mut tail = Vec::new();
+            file.seek(SeekFrom::Start(length)).and_then(|_| file.read_to_end(&mut tail))?;
+            if writes.subtract_appends(&tail, length, false).is_some_and(|rest| rest.is_empty()) {
+                let writer = reopen_handle(&open_handle(path)?, true)?;
+                writer.set_len(length).and_then(|()| writer.sync_all())?;
+                // Only its owner can set the time of a file.
+                let result =
+                    futimens(&writer, &create_timestamps(modified)).map_err(io::Error::from);
+                return result.tolerate(ErrorKind::PermissionDenied).map(drop);
+            }
         }
         Err(io::Error::other(format!(
             "the temporary file {} has changed since the resumed epoch and was too large for a copy, so \

@@ -40,6 +40,7 @@ mod listings;
 mod location;
 mod lost_mount;
 mod moved_files;
+mod moved_working_directories;
 mod mpi_scratch_files;
 mod name_locks;
 mod new_names;

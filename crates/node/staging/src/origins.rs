@@ -12,7 +12,7 @@
 //! | `observed` | The epoch of the origin, and the inode with which a call has found it published. |
 //! | `held` | None. A process held the copy open at the last seal. |
 
-use std::fs::{File, Metadata};
+use std::fs::{self, File, Metadata};
 use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -100,6 +100,12 @@ impl Origin {
 
     fn matches(&self, copy: &Entry) -> bool {
         self.has_content(Some(copy)) && (self.mode ^ copy.metadata.mode()) & 0o777 == 0
+    }
+
+    /// Returns whether `original` has other permissions now, and the program has not changed those of `copy`.
+    fn misses_mode(&self, copy: &Entry, original: &Entry) -> bool {
+        let is_equal = |entry: &Entry| (self.mode ^ entry.metadata.mode()) & 0o777 == 0;
+        self.has_content(Some(original)) && is_equal(copy) && !is_equal(original)
     }
 
     /// Returns whether `original` is known to be the file from which the copy was made.
@@ -278,14 +284,24 @@ impl Workspace {
     }
 
     fn find_edit(&self, name: &OutputName) -> Result<Option<Edit>> {
-        let mut origin = self.read_origin(name)?.unwrap_or_default();
+        let origin = self.read_origin(name)?.unwrap_or_default();
+        self.compare_origin(name, origin, self.find_lower_file(name)?.as_ref())
+    }
+
+    /// Like [`Self::find_edit`], after the lookups of `origin` and then of `original`.
+    fn compare_origin(
+        &self,
+        name: &OutputName,
+        mut origin: Origin,
+        original: Option<&Entry>,
+    ) -> Result<Option<Edit>> {
         let is_unchanged = |original: Option<&Entry>| {
             let own = original.filter(|_| origin.revision.is_some_and(|revision| revision.is_own));
             let has_edit =
                 own.map_or(Ok(None), |own| self.directory.has_foreign_edit(name, &own.metadata))?;
             Ok(origin.has_content(original) && has_edit != Some(true))
         };
-        if is_unchanged(self.find_lower_file(name)?.as_ref())?
+        if is_unchanged(original)?
             || origin.epoch > Epoch(0)
                 && PublishingLock::peek_progress(&self.directory)? < origin.epoch
         {
@@ -418,8 +434,15 @@ impl Workspace {
         if is_shadowed && is_read {
             self.observe_published_inode(name)?;
         }
-        if !is_shadowed || self.find_edit(name)?.is_none() {
+        if !is_shadowed {
             return Ok(false);
+        }
+        let (origin, original) =
+            (self.read_origin(name)?.unwrap_or_default(), self.find_lower_file(name)?);
+        if self.compare_origin(name, origin, original.as_ref())?.is_none() {
+            let may_refresh =
+                entry.zip(original).is_some_and(|(copy, it)| origin.misses_mode(copy, &it));
+            return if may_refresh { self.refresh_file_mode(name) } else { Ok(false) };
         }
         let mut is_refreshed = false;
         self.run_locked(name, || {
@@ -429,6 +452,31 @@ impl Workspace {
                 return Ok(());
             };
             is_refreshed = self.apply_edit(name, edit, is_read)?;
+            Ok(())
+        })?;
+        Ok(is_refreshed)
+    }
+
+    /// Gives the working copy of `name` the permissions that another process has set. Returns whether it has.
+    fn refresh_file_mode(&self, name: &OutputName) -> Result<bool> {
+        let mut is_refreshed = false;
+        // The name can also have another file by now, whose removal of the original is not published.
+        if !self.is_origin_published(name)?
+            || self.read_text_marker(name, DISCARDED_SUFFIX)?.is_some()
+        {
+            return Ok(false);
+        }
+        self.run_locked(name, || {
+            let origin = self.read_origin(name)?.unwrap_or_default();
+            if let Some((copy, original)) = self.find_staged(name)?.zip(self.find_lower_file(name)?)
+                && origin.misses_mode(&copy, &original)
+            {
+                let mode = original.metadata.mode();
+                fs::set_permissions(&copy.path, original.metadata.permissions())
+                    .context("change", &copy.path)?;
+                self.write_text_marker(name, ORIGIN_SUFFIX, &Origin { mode, ..origin }.format())?;
+                is_refreshed = true;
+            }
             Ok(())
         })?;
         Ok(is_refreshed)

@@ -439,6 +439,7 @@ impl Workspace {
         {
             return Ok(input);
         }
+        self.record_working_directory(name)?;
         self.stage_directory(name)
     }
 

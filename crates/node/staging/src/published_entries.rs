@@ -4,6 +4,7 @@
 //! The marker `KEY.published` has the epoch from which on the working copy has a published twin. The
 //! marker `KEY.unsealed-mode` has the attributes of a directory before the program's first change of them since then.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -11,7 +12,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use respare_output_client::protocol::PathCall;
 use respare_publisher::attributes::{Attributes, copy_inherited_attributes};
 use respare_publisher::directory::{
-    list_directory, read_marker, read_number_marker, remove_file_if_present,
+    OWNER_PERMISSIONS, list_directory, read_marker, read_number_marker, remove_file_if_present,
 };
 use respare_publisher::error::{IoContext, IoTolerance, Result};
 use respare_publisher::name::OutputName;
@@ -47,27 +48,64 @@ impl Workspace {
             (copy.metadata.mode() ^ twin.metadata.mode()) & NON_OWNER_BITS
         };
         let find_outdated_copy = || {
-            let entries = self.find_staged(name)?.zip(self.find_published(name)?);
-            Result::Ok(entries.filter(|(copy, twin)| {
-                copy.metadata.is_dir()
-                    && twin.metadata.is_dir()
-                    && (get_changed_bits(copy, twin) != 0
-                        || copy.metadata.gid() != twin.metadata.gid())
-            }))
+            let Some(copy) = self.find_staged(name)?.filter(|it| it.metadata.is_dir()) else {
+                return Ok(None);
+            };
+            let Some(twin) = self.find_published(name)?.filter(|it| it.metadata.is_dir()) else {
+                return Ok(None);
+            };
+            let is_outdated = get_changed_bits(&copy, &twin) != 0
+                || copy.metadata.gid() != twin.metadata.gid()
+                || twin.metadata.mode() & OWNER_PERMISSIONS != OWNER_PERMISSIONS
+                || self.has_directory_mode(name)?;
+            Result::Ok(is_outdated.then_some((copy, twin)))
         };
         // The publication may have ended since the first lookup.
         if find_outdated_copy()?.is_some()
-            && let Some(epoch) = read_number_marker(&self.get_marker_path(name, PUBLISHED_SUFFIX))?
-            && PublishingLock::peek_progress(&self.directory)? >= Epoch(epoch)
+            && read_marker(&self.get_marker_path(name, PUBLISHED_SUFFIX))?.is_some()
+            && !self.has_unpublished_attributes(name)?
             && let Some((copy, twin)) = find_outdated_copy()?
-            && read_marker(&self.get_marker_path(name, UNSEALED_MODE_SUFFIX))?.is_none()
         {
             let mode = copy.metadata.mode() ^ get_changed_bits(&copy, &twin);
-            copy_inherited_attributes(&twin.path, &copy.path);
-            fs::set_permissions(&copy.path, fs::Permissions::from_mode(mode))
-                .context("change", &copy.path)?;
+            if mode != copy.metadata.mode() || copy.metadata.gid() != twin.metadata.gid() {
+                copy_inherited_attributes(&twin.path, &copy.path);
+                fs::set_permissions(&copy.path, fs::Permissions::from_mode(mode))
+                    .context("change", &copy.path)?;
+            }
+            let copy = self.find_staged(name)?.unwrap_or(copy);
+            self.refresh_owner_permissions(name, &copy, &twin)?;
         }
         Ok(())
+    }
+
+    /// Returns whether the program has changed the attributes of the directory `name`, and that is not published.
+    pub fn has_unpublished_attributes(&self, name: &OutputName) -> Result<bool> {
+        let epoch = read_number_marker(&self.get_marker_path(name, PUBLISHED_SUFFIX))?;
+        Ok(PublishingLock::peek_progress(&self.directory)? < Epoch(epoch.unwrap_or(0))
+            || read_marker(&self.get_marker_path(name, UNSEALED_MODE_SUFFIX))?.is_some())
+    }
+
+    /// Returns an ancestor of `names` that was published as a directory, and is now another kind of entry.
+    pub fn find_replaced_ancestor<'a>(
+        &self,
+        names: impl Iterator<Item = &'a OutputName>,
+    ) -> Result<Option<OutputName>> {
+        let paths = BTreeSet::from_iter(names.flat_map(|name| name.as_path().ancestors().skip(1)));
+        for name in paths.into_iter().filter_map(OutputName::from_path).filter(|it| !it.is_root()) {
+            let is_replaced =
+                || Result::Ok(self.find_published(&name)?.is_some_and(|it| !it.metadata.is_dir()));
+            // The publication may have ended since the first lookup.
+            if is_replaced()?
+                && self.find_staged(&name)?.is_some_and(|copy| copy.metadata.is_dir())
+                && let Some(epoch) =
+                    read_number_marker(&self.get_marker_path(&name, PUBLISHED_SUFFIX))?
+                && PublishingLock::peek_progress(&self.directory)? >= Epoch(epoch)
+                && is_replaced()?
+            {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
     }
 
     /// Lets `call` see what other processes have done to the directory that it lists or changes. It has found
@@ -83,18 +121,21 @@ impl Workspace {
                 (flags as i32 & libc::O_PATH == 0, flags as i32 & libc::O_CREAT != 0)
             }
             PathCall::Rename { .. } | PathCall::RemoveDirectory { .. } => (true, false),
-            _ => (false, is_change(call)),
+            _ => (false, false),
         };
+        // A new entry inherits from the working copy of its parent, which must also be writable.
+        let changes_entry = match call {
+            PathCall::Open { .. } => is_creation && entry.is_none(),
+            call => is_change(call),
+        };
+        if let Some(parent) = name.get_parent().filter(|it| changes_entry && !it.is_root()) {
+            self.refresh_directory_mode(&parent)?;
+        }
         match entry {
             Some(entry) if is_listing && entry.metadata.is_dir() => {
                 self.evict_removed_entries(name)?;
                 self.reveal_recreated_entries(name)
             }
-            // A new entry inherits from the working copy of its parent.
-            None if is_creation => match name.get_parent().filter(|parent| !parent.is_root()) {
-                Some(parent) => self.refresh_directory_mode(&parent),
-                None => Ok(()),
-            },
             _ => Ok(()),
         }
     }

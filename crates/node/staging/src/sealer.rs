@@ -185,9 +185,8 @@ impl Sealer {
             let is_outdated =
                 |entry: &Entry| Ok(may_be_unchanged && workspace.is_outdated_copy(name, entry)?);
             let check_base = |sealed: &_| {
-                let is_appended = usage.history.is_appended && !usage.history.is_replaced;
                 let was_held = previous_held_names.contains(name) && !usage.history.is_replaced;
-                workspace.check_published_base(name, sealed, is_appended, was_held)
+                workspace.check_published_base(name, sealed, &usage.history, was_held)
             };
             let kind = match workspace.find_staged(name)? {
                 Some(entry) if entry.is_special_file() => {
@@ -262,7 +261,7 @@ impl Sealer {
                 extended_attributes,
             });
         }
-        Ok(changes)
+        workspace.check_published_ancestors(&changes).map(|()| changes)
     }
 
     /// Returns [`Change::base_attributes`] and [`Change::extended_attributes`] for the change `kind` of `name`.

@@ -7,7 +7,8 @@ use std::io::ErrorKind;
 use respare_publisher::error::{OutputError, Result};
 use respare_publisher::journal::EventKind;
 use respare_publisher::name::OutputName;
-use respare_publisher::record::ChangeKind;
+use respare_publisher::order::History;
+use respare_publisher::record::{Change, ChangeKind};
 
 use crate::rounds::Usages;
 use crate::workspace::{Entry, Workspace};
@@ -22,26 +23,30 @@ impl Workspace {
     }
 
     /// Fails if `sealed`, the result of sealing `name`, builds on a published file that another process has
-    /// moved, removed or emptied. `is_appended` says that the program has kept that file's content and has opened
-    /// it for appending, and `was_held` that a process held it open at the last seal.
+    /// moved, removed, emptied, or replaced by another kind of entry. `was_held` says that a process held it open at
+    /// the last seal.
     pub fn check_published_base(
         &self,
         name: &OutputName,
         sealed: &Result<Option<ChangeKind>>,
-        is_appended: bool,
+        history: &History,
         was_held: bool,
     ) -> Result<()> {
         let has_lost_base = || match sealed {
             Ok(Some(ChangeKind::Patch { previous_length, .. })) => {
                 match self.find_published(name)? {
-                    Some(Entry { metadata, .. }) => Ok(metadata.len() == 0
-                        && (*previous_length > 0 || self.read_origin_length(name)? > Some(0))),
+                    Some(Entry { metadata, .. }) => Ok(!metadata.is_file()
+                        || metadata.len() == 0
+                            && (*previous_length > 0 || self.read_origin_length(name)? > Some(0))),
                     None => Ok(true),
                 }
             }
-            // The whole file would repeat the lines that the user has archived.
-            Ok(Some(ChangeKind::Replace { .. })) if is_appended && !was_held => {
-                Ok(self.read_origin_length(name)?.is_some() && self.find_lower(name)?.is_none())
+            // The whole file would repeat what the user has archived, or take the place of a link to that.
+            Ok(Some(ChangeKind::Replace { .. })) if !history.is_unlinked => {
+                Ok(self.read_origin_length(name)?.is_some()
+                    && self
+                        .find_lower(name)?
+                        .map_or(!history.is_replaced, |it| !it.metadata.is_file()))
             }
             Err(error) if error.get_io_kind() == Some(ErrorKind::NotFound) => {
                 Ok(self.find_published(name)?.is_none())
@@ -53,6 +58,12 @@ impl Workspace {
             return Ok(());
         }
         Err(self.report_lost_base(name, was_held))
+    }
+
+    /// Fails if another process has put a link or a file in the place of a directory in which `changes` lie.
+    pub fn check_published_ancestors(&self, changes: &[Change]) -> Result<()> {
+        let ancestor = self.find_replaced_ancestor(changes.iter().map(|change| &change.name))?;
+        ancestor.map_or(Ok(()), |name| Err(self.report_lost_base(&name, false)))
     }
 
     /// Fails the next seal. Call it if a call reads or renames the changed working copy of `name`, whose published

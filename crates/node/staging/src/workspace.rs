@@ -132,6 +132,8 @@ pub struct Workspace {
     pub held_orphans: BTreeSet<u64>,
     pub removed_links: Vec<RemovedLink>,
     pub directory_handles: DirectoryHandles,
+    /// By their ids; `None` if a search has failed. See `moved_working_directories`.
+    pub renamed_working_directories: HashMap<u64, Option<PathBuf>>,
     pub listings: Listings,
     pub held_locks: Mutex<BTreeSet<PathBuf>>,
     /// `None` in a generation that has ended.
@@ -166,6 +168,7 @@ impl Workspace {
             unchanged_copies: Mutex::default(),
             renamed_inputs: Mutex::default(),
             directory_handles: DirectoryHandles::default(),
+            renamed_working_directories: HashMap::new(),
             listings: Listings::default(),
             held_locks: Mutex::default(),
             imports: None,
@@ -422,7 +425,10 @@ impl Workspace {
             && let Some(entry) = self.find_published(&parent)?
             && entry.metadata.is_dir()
             && (entry.metadata.uid() != rustix::process::geteuid().as_raw()
-                || read_number_marker(&self.get_marker_path(&parent, MODE_SUFFIX))?.is_some())
+                || read_number_marker(&self.get_marker_path(&parent, MODE_SUFFIX))?.is_some()
+                || parent == OutputName::default()
+                    && !self.initialization.is_repeating
+                    && !self.has_unpublished_attributes(&parent)?)
         {
             return Err(refuse(libc::EACCES));
         }
@@ -511,6 +517,29 @@ impl Workspace {
         self.create_marker(&self.get_marker_path(name, MODE_SUFFIX), mode.to_string())?;
         fs::set_permissions(&path, Permissions::from_mode(mode | OWNER_PERMISSIONS))
             .context("change", &path)
+    }
+
+    /// Lets the program find the working copy `copy` of the directory `name` without those of the owner's
+    /// permissions that another process has taken from `twin`. The job itself publishes all of them until its end.
+    pub fn refresh_owner_permissions(
+        &self,
+        name: &OutputName,
+        copy: &Entry,
+        twin: &Entry,
+    ) -> Result<()> {
+        let marker = self.get_marker_path(name, MODE_SUFFIX);
+        let own_mode =
+            self.read_directory_attributes(name)?.map_or(OWNER_PERMISSIONS, |it| it.mode);
+        let mode = copy.metadata.mode() & (!OWNER_PERMISSIONS | own_mode & twin.metadata.mode());
+        match mode == copy.metadata.mode() {
+            true => remove_file_if_present(&marker),
+            false if read_number_marker(&marker)? == Some(mode.into()) => Ok(()),
+            false => self.swap_marker(&marker, mode.to_string().as_ref()),
+        }
+    }
+
+    pub fn has_directory_mode(&self, name: &OutputName) -> Result<bool> {
+        Ok(read_marker(&self.get_marker_path(name, MODE_SUFFIX))?.is_some())
     }
 
     pub fn remove_directory_mode(&self, name: &OutputName) -> Result<()> {

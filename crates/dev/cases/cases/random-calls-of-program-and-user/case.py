@@ -5,8 +5,9 @@ import re
 from compare_file_operations import exit_with_result, report_comparison, run_job, work_directory
 from generator import SETUP, Generator
 
-FIRST_SEED = int(os.environ.get("FIRST_SEED", 0))
-for seed in range(FIRST_SEED, FIRST_SEED + int(os.environ.get("SEED_COUNT", 6))):
+FIRST_SEED, SEED_COUNT = int(os.environ.get("FIRST_SEED", "0")), int(os.environ.get("SEED_COUNT", "0"))
+# Seeds 0, 10 and 26 have each shown a bug.
+for seed in range(FIRST_SEED, FIRST_SEED + SEED_COUNT) or [0, 2, 3, 4, 10, 26]:
     script = Generator(seed, work_directory / f"{seed}.model")
     arguments = (SETUP, "\n".join(script.operations), script.actions, script.interval, ["--replace-nodes"], None)
     expected, _ = run_job(work_directory / f"{seed}.plain", False, *arguments)

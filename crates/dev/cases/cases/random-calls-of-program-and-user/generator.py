@@ -2,6 +2,7 @@
 import contextlib
 import os
 import random
+import re
 import shlex
 import subprocess
 from pathlib import Path
@@ -27,6 +28,8 @@ class Generator:
         self.descriptors: dict[int, int] = {}
         # An open descriptor keeps each of these inode numbers from being used again.
         self.linked_inodes: dict[int, int] = {}
+        # Those of them that a rename has separated from a temporary link. An open for writing stops the job.
+        self.split_inodes: set[int] = set()
         self.has_linked_write = False
         choices = [*[self.add_write, self.add_read, self.add_rename, self.add_descriptor_call] * 3, *[self.add_removal] * 2,
                    self.add_directory_call, self.add_listing, self.add_mode_change, self.add_pause,
@@ -96,6 +99,9 @@ class Generator:
     def add_rename(self) -> None:
         source, target = self.choose_name(1), self.choose_name(0.3)
         self.add_operation(f"rename {source} {target}", source, target)
+        status = (self.directory / source).stat()
+        if status.st_nlink > 1 and source.startswith(TEMPORARY_DIRECTORY):
+            self.split_inodes.add(status.st_ino)
         os.rename(self.directory / source, self.directory / target)
 
     def add_link(self) -> None:
@@ -124,6 +130,8 @@ class Generator:
         slot, call = self.random.randrange(2), self.random.choice(["write", "write", "read", "close"])
         if slot not in self.descriptors:
             name = self.choose_name(0.8)
+            if (self.directory / name).exists() and (self.directory / name).stat().st_ino in self.split_inodes:
+                return
             self.descriptors[slot] = os.open(self.directory / name, os.O_RDWR | os.O_CREAT)
             self.add_operation(f"open {slot} {name} {self.random.choice(['+c', '+ca'])}")
         elif call == "write":
@@ -148,11 +156,16 @@ class Generator:
     def add_user_action(self) -> None:
         """The user acts once the program's earlier calls are published, and leaves open files alone."""
         file, name, directory = self.choose_name(1), self.choose_name(0), self.random.choice(self.list_directories()[1:])
+        # A name that the program has just used still has markers.
+        recent_names = [word for line in self.operations[-4:] for word in line.split()[2:4] if re.fullmatch("[a-f/]+", word)]
         new_directory, text = self.choose_directory_name(), f"user {len(self.operations)}"
+        if recent_names and self.random.random() < 0.6:
+            recent = self.random.choice(recent_names)
+            file, name, directory, new_directory = (file, name, recent, recent) if recent[-1] > "c" else (recent, recent, directory, new_directory)
         command = self.random.choice([
             f"echo {text} >> {file}", f"echo {text} > {file}", f"echo {text} > {name}", f"sed -i 1iuser {file}", f"rm {file}",
             f"mv {file} {name}", f"chmod 740 {file}", f"chmod {self.random.choice([700, 750])} {directory}", f"rm -r {directory}",
-            f"mkdir {new_directory}", f"mv -T {directory} {new_directory}"])
+            f"mkdir {new_directory}", f"ln -sf {text.replace(' ', '-')} {name}", f"mv -T {directory} {new_directory}"])
         if not any(self.is_held(word) for word in shlex.split(command)[1:]):
             command = f"{command} 2> /dev/null || true"
             self.run_shell(command)

@@ -148,10 +148,19 @@ impl<'a> InPlaceUndo<'a> {
             let directories = Vec::from_iter(parents.chain([&*launch_directory]));
             path = history.search_other_name(&directories, *deadline);
         }
-        if let Some((version, path)) = version.as_ref().zip(path.as_ref()) {
-            InodeHistory::check_uncopied_version(version, path)?;
-        }
         let deadline = *self.close_deadline.get_or_insert(Instant::now() + UNDO_TIMEOUT);
+        let entries = Vec::from_iter(names.keys().flat_map(|name| old_log.find_entry_path(name)));
+        let mut is_truncated = false;
+        if let Some((saved, path)) = version.as_ref().zip(path.as_ref())
+            && InodeHistory::has_uncopied_change(saved, path)?
+        {
+            let logs = self.fence_writes(path, &entries, deadline)?;
+            let logs = logs.filter(|_| wait_for_lost_writers(path, deadline));
+            let writes = logs.as_deref().and_then(parse_records);
+            InodeHistory::truncate_appends(saved, &self.link.get_path(path), writes)?;
+            is_truncated = true;
+        }
+        let version = version.filter(|_| !is_truncated);
         let is_revertible = |path: &PathBuf| {
             version.as_ref().is_none_or(|it| it.exists()) && wait_for_lost_writers(path, deadline)
         };
@@ -159,13 +168,12 @@ impl<'a> InPlaceUndo<'a> {
             self.inexact_paths.extend(version.map(|_| first_name.clone()));
             return Ok(());
         };
-        let entries = Vec::from_iter(names.keys().flat_map(|name| old_log.find_entry_path(name)));
         let has_one_name = saved_names == [&path] && path.metadata()?.nlink() == 1;
         let reversion = match version {
             Some(version) => {
                 self.revert_content(&version, &path, has_one_name, &entries, deadline)?
             }
-            None => Reversion::InPlace { is_logged: false },
+            None => Reversion::InPlace { is_logged: is_truncated },
         };
         // In a generation between the two, the rank can have changed another host's file.
         if let Reversion::InPlace { is_logged } = reversion
@@ -178,6 +186,27 @@ impl<'a> InPlaceUndo<'a> {
         Ok(())
     }
 
+    fn has_only_logged_writes(&self, entries: &[PathBuf]) -> bool {
+        entries.iter().all(|it| cache_entries::has_only_logged_writes(it, self.log.resumed_epoch))
+    }
+
+    /// Ends the logged writes to the file at `path`. Returns their logs, if these have all writes of the job.
+    fn fence_writes(
+        &self,
+        path: &Path,
+        entries: &[PathBuf],
+        deadline: Instant,
+    ) -> io::Result<Option<Vec<Vec<u8>>>> {
+        let (epoch, mut logs) = (self.log.resumed_epoch, Vec::new());
+        for entry in entries {
+            logs.extend(list_logs(&cache_entries::get_append_logs_path(entry), |it| it >= epoch)?);
+        }
+        let is_logged = self.has_only_logged_writes(entries);
+        logs.iter().try_for_each(|log| fence_log(&self.link.get_path(log)))?;
+        wait_for_lost_writers(path, deadline);
+        Ok(read_logs(&logs).filter(|_| is_logged))
+    }
+
     /// `entries` are those of the names of the file at `path`.
     fn revert_content(
         &mut self,
@@ -187,20 +216,13 @@ impl<'a> InPlaceUndo<'a> {
         entries: &[PathBuf],
         deadline: Instant,
     ) -> io::Result<Reversion> {
-        let epoch = self.log.resumed_epoch;
-        let mut logs = Vec::new();
-        for entry in entries {
-            logs.extend(list_logs(&cache_entries::get_append_logs_path(entry), |it| it >= epoch)?);
-        }
-        let is_logged = entries.iter().all(|it| cache_entries::has_only_logged_writes(it, epoch));
         // Only a logged write can be fenced, so the image restores a file that nobody else needs.
-        if !is_logged && has_one_name && has_writer(path) == Some(false) {
+        if !self.has_only_logged_writes(entries) && has_one_name && has_writer(path) == Some(false)
+        {
             self.inexact_paths.push(path.into());
             return Ok(Reversion::NeedsNewInode);
         }
-        logs.iter().try_for_each(|log| fence_log(&self.link.get_path(log)))?;
-        wait_for_lost_writers(path, deadline);
-        let logs = read_logs(&logs).filter(|_| is_logged);
+        let logs = self.fence_writes(path, entries, deadline)?;
         let writes = logs.as_deref().and_then(parse_records);
         let is_logged = writes.is_some();
         let foreign_writes =
