@@ -4,11 +4,12 @@
 use core::ffi::{CStr, c_int, c_long};
 
 use libc::{DIR, O_RDONLY};
-use respare_interpose::{PathBuffer, SavedErrno, interpose};
+use respare_interpose::{SavedErrno, interpose};
 
 use super::stage_call;
 use crate::agent::CallKind::{Inspect, Open};
 use crate::agent::{Message, Outcome, forward_call};
+use crate::buffers::allocate_path;
 use crate::call_state::ForwardedCall;
 use crate::descriptors::{move_descriptor, move_locked_listing};
 use crate::file_locks::has_locks;
@@ -29,7 +30,7 @@ fn request_view(message: &mut Message, descriptor: c_int, flags: c_int) -> Optio
 
 #[inline(never)]
 fn has_path(descriptor: c_int, path: &CStr) -> bool {
-    let mut own_path = PathBuffer::new();
+    let mut own_path = allocate_path();
     kernel::read_descriptor_path(descriptor, &mut own_path);
     path == own_path.as_c_str()
 }
