@@ -24,9 +24,14 @@ so. listing-misses-file-created-after-removal is different: there a call with th
 
 ## Fix
 
-Open. The finder proposes: Once the removal is published, treat a kept directory as one that the user has created again:
-write no tombstone for it.
+A directory that another process's entry keeps gets no tombstone. Once a removal is published, a lookup also sees
+through its whiteout to a directory or a link (`reveal_recreated_entry`), as it did to a file. A removed input's
+directory in a separate output directory stays hidden.
+
+## Cost
+
+Counted: one more lookup for a name that the program has removed.
 
 ## Test
 
-Case `directory-refilled-during-removal-stays-hidden`, which is expected to fail.
+Case `directory-refilled-during-removal-stays-hidden`.

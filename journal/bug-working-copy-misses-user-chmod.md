@@ -23,9 +23,13 @@ same name.
 
 ## Fix
 
-Open. The finder proposes: At a path call on a file's working copy, take over the published mode and group if they
-differ from the origin's and the copy's are unchanged.
+A call with the file's path gives its working copy the published permissions and group, unless the program has changed
+them since the last seal (`refresh_file_mode`). `fstat` alone does not.
+
+## Cost
+
+None without such a change.
 
 ## Test
 
-Case `working-copy-misses-user-chmod`, which is expected to fail.
+Cases `working-copy-misses-user-chmod` and `random-calls-of-program-and-user`, which found it too.

@@ -17,7 +17,8 @@ use rustix::io::Errno;
 use crate::attributes::Attributes;
 use crate::deferred_locks::DeferredLocks;
 use crate::directory::{
-    OutputDirectory, find_metadata, list_directory, remove_file_if_present, report_damage,
+    OutputDirectory, find_metadata, list_directory, read_marker, remove_file_if_present,
+    report_damage,
 };
 use crate::directory_attributes::apply_open_attributes;
 use crate::displaced_files::record_own_tail;
@@ -37,6 +38,7 @@ use crate::parallel::{SYNCS_PER_THREAD, process_slices};
 use crate::publisher::reach_fault_point;
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Change, ChangeKind, Content};
+use crate::remote::is_anchor_entry_name;
 use crate::replay::{Replay, Step};
 use crate::revision::{NameRevisions, Revision, index_revisions};
 use crate::sealed_content::{
@@ -516,7 +518,23 @@ impl<'a> ChangeWriter<'a> {
         Ok(self.directory.find_published_metadata(name)?.is_none())
     }
 
-    /// A directory that holds files of which the program knows nothing stays, behind a tombstone.
+    /// Returns whether the published directory `name`, which the program has removed, has another process's entry.
+    fn has_outside_entry(&self, name: &OutputName) -> Result<bool> {
+        for path in list_directory(&self.directory.get_published_path(name))? {
+            let file_name = path.file_name().unwrap_or_default();
+            if !is_anchor_entry_name(file_name)
+                && let Some(child) = OutputName::from_path(&name.as_path().join(file_name))
+                && !self.revisions.contains_key(&child)
+                && read_marker(&self.directory.get_tombstone_path(&child))?.is_none()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// A directory with another process's entry stays, as if that process had created it again. One that only the
+    /// job's own entries keep, such as an open file on NFS, stays behind a tombstone.
     fn remove_entry(&mut self, name: &OutputName, needs_tombstone: bool) -> Result<()> {
         let path = self.directory.get_published_path(name);
         let metadata = self.directory.find_published_metadata(name)?;
@@ -527,7 +545,7 @@ impl<'a> ChangeWriter<'a> {
             this.directory.create_staging_parents(&tombstone)?;
             this.lock.write_marker(name.as_path(), &tombstone)
         };
-        if needs_tombstone || is_kept {
+        if needs_tombstone || is_kept && !self.has_outside_entry(name)? {
             write_tombstone(self)?;
         }
         if is_directory {
@@ -545,7 +563,9 @@ impl<'a> ChangeWriter<'a> {
                 Some(old_file) => self.displace_file(name, &old_file, None, remove)?,
                 // Another process has just created an entry.
                 None if is_directory && !self.lock.remove_empty_directory(&path)? => {
-                    write_tombstone(self)?
+                    if !self.has_outside_entry(name)? {
+                        write_tombstone(self)?
+                    }
                 }
                 None if is_directory => {}
                 None => remove()?,

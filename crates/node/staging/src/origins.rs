@@ -13,8 +13,8 @@
 //! | `held` | None. A process held the copy open at the last seal. |
 
 use std::fs::{self, File, Metadata};
-use std::io::Read;
-use std::os::unix::fs::MetadataExt;
+use std::io::{ErrorKind, Read};
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 
 use respare_coding::compute_checksum;
@@ -22,7 +22,7 @@ use respare_publisher::attributes::{Attributes, overwrite_file};
 use respare_publisher::directory::{
     generate_unique_name, read_marker, remove_file_if_present, replace_shared_path,
 };
-use respare_publisher::error::{IoContext, OutputError, Result};
+use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
 use respare_publisher::name::OutputName;
 use respare_publisher::order::NameEvent;
 use respare_publisher::other_writers::report_conflict;
@@ -55,6 +55,8 @@ struct Origin {
     epoch: Epoch,
     mode: u32,
     group_id: u32,
+    /// Whether there was no entry of any type.
+    is_removed: bool,
     /// `None` if there was no regular file.
     revision: Option<Revision>,
 }
@@ -74,8 +76,8 @@ impl Origin {
     fn format(&self) -> String {
         let revision = self.revision.as_ref().map(Revision::format).unwrap_or_default();
         format!(
-            "{},{},{},{},{},{revision}",
-            self.inode, self.is_superseded, self.epoch, self.mode, self.group_id
+            "{},{},{},{},{},{},{revision}",
+            self.inode, self.is_superseded, self.epoch, self.mode, self.group_id, self.is_removed
         )
     }
 
@@ -87,6 +89,7 @@ impl Origin {
             epoch: Epoch(fields.next()?.parse().ok()?),
             mode: fields.next()?.parse().ok()?,
             group_id: fields.next()?.parse().ok()?,
+            is_removed: fields.next()?.parse().ok()?,
             revision: Revision::parse(fields.next()?),
         })
     }
@@ -102,9 +105,11 @@ impl Origin {
         self.has_content(Some(copy)) && (self.mode ^ copy.metadata.mode()) & 0o777 == 0
     }
 
-    /// Returns whether `original` has other permissions now, and the program has not changed those of `copy`.
+    /// Returns whether `original` has other permissions or another group now, and the program has not changed those of `copy`.
     fn misses_mode(&self, copy: &Entry, original: &Entry) -> bool {
-        let is_equal = |entry: &Entry| (self.mode ^ entry.metadata.mode()) & 0o777 == 0;
+        let is_equal = |Entry { metadata, .. }: &Entry| {
+            (self.mode ^ metadata.mode()) & 0o777 == 0 && self.group_id == metadata.gid()
+        };
         self.has_content(Some(original)) && is_equal(copy) && !is_equal(original)
     }
 
@@ -242,6 +247,7 @@ impl Workspace {
         let discarded = self.take_text_marker(name, DISCARDED_SUFFIX)?;
         let mut origin =
             Origin { epoch, revision: Revision::from_change(kind), ..previous.unwrap_or_default() };
+        origin.is_removed = matches!(kind, ChangeKind::Remove { .. });
         origin.is_superseded |= !matches!(kind, ChangeKind::Patch { .. });
         if let ChangeKind::Replace { attributes, .. } | ChangeKind::Patch { attributes, .. } = kind
         {
@@ -457,7 +463,35 @@ impl Workspace {
         Ok(is_refreshed)
     }
 
-    /// Gives the working copy of `name` the permissions that another process has set. Returns whether it has.
+    /// Removes the whiteout of `name` if its removal is published, and another process has since created a directory
+    /// or a link there. Returns whether it has. [`Self::refresh_entry`] does that for a file.
+    pub fn reveal_recreated_entry(&self, name: &OutputName) -> Result<bool> {
+        let is_recreated = || {
+            let find_other =
+                || Result::Ok(self.find_lower(name)?.is_some_and(|it| !it.metadata.is_file()));
+            // The publication may have ended since the first lookup.
+            Result::Ok(
+                self.read_origin(name)?.is_some_and(|origin| origin.is_removed)
+                    && find_other()?
+                    && self.is_origin_published(name)?
+                    && find_other()?,
+            )
+        };
+        if !is_recreated()? {
+            return Ok(false);
+        }
+        self.run_locked(name, || {
+            // Another node may have been first.
+            if !is_recreated()? || self.find_staged(name)?.is_some() {
+                return Ok(());
+            }
+            self.write_text_marker(name, REFRESHED_SUFFIX, FLAG_VALUE)?;
+            self.remove_markers(name)
+        })?;
+        Ok(true)
+    }
+
+    /// Gives the working copy of `name` the permissions and the group that another process has set. Returns whether it has.
     fn refresh_file_mode(&self, name: &OutputName) -> Result<bool> {
         let mut is_refreshed = false;
         // The name can also have another file by now, whose removal of the original is not published.
@@ -471,10 +505,20 @@ impl Workspace {
             if let Some((copy, original)) = self.find_staged(name)?.zip(self.find_lower_file(name)?)
                 && origin.misses_mode(&copy, &original)
             {
+                // The copy cannot get a group of which the user is no member.
+                let result = chown(&copy.path, None, Some(original.metadata.gid()));
+                let result =
+                    result.tolerate(ErrorKind::PermissionDenied).tolerate(ErrorKind::InvalidInput);
+                let is_changed = result.context("change", &copy.path)?.flatten().is_some();
+                let group_id = if is_changed { original.metadata.gid() } else { origin.group_id };
                 let mode = original.metadata.mode();
                 fs::set_permissions(&copy.path, original.metadata.permissions())
                     .context("change", &copy.path)?;
-                self.write_text_marker(name, ORIGIN_SUFFIX, &Origin { mode, ..origin }.format())?;
+                self.write_text_marker(
+                    name,
+                    ORIGIN_SUFFIX,
+                    &Origin { mode, group_id, ..origin }.format(),
+                )?;
                 is_refreshed = true;
             }
             Ok(())

@@ -163,7 +163,7 @@ impl Workspace {
         Ok(())
     }
 
-    /// Lets a listing of the directory `name` have the files that another process has created under a name that
+    /// Lets a listing of the directory `name` have the entries that another process has created under a name that
     /// the program has removed.
     pub fn reveal_recreated_entries(&self, name: &OutputName) -> Result<()> {
         // A removal gives the parent a working copy.
@@ -187,7 +187,7 @@ impl Workspace {
                 .collect::<Result<Vec<_>>>()
         })?;
         for child in removed {
-            if self.find_staged(&child)?.is_none() {
+            if self.find_staged(&child)?.is_none() && !self.reveal_recreated_entry(&child)? {
                 self.refresh_entry(&child, None, false)?;
             }
         }
@@ -211,9 +211,12 @@ impl Workspace {
     /// Like [`Self::find_entry`], without an outdated link or directory. The publisher leaves the entry alone
     /// from now on, so a call can use it.
     pub fn find_current_entry(&self, name: &OutputName) -> Result<Option<Entry>> {
-        let entry = match self.find_entry(name)? {
+        let entry = match self.find_staged(name)? {
             Some(entry) if self.evict_outdated_entry(name, &entry)? => self.find_entry(name)?,
-            entry => entry,
+            Some(entry) => Some(entry),
+            None if self.read_whiteout(name)?.is_none() => self.find_lower(name)?,
+            None if self.reveal_recreated_entry(name)? => self.find_entry(name)?,
+            None => None,
         };
         let is_directory = entry.as_ref().is_some_and(|entry| entry.metadata.is_dir());
         match !is_directory && self.claim_sealed_copy(name, entry.as_ref())? {

@@ -143,6 +143,11 @@ impl Sealer {
 
     fn evict_file(&mut self, workspace: &Workspace, name: &OutputName) -> Result<()> {
         let copy = workspace.find_staged(name)?;
+        // Another process has created a directory under a removed name, and the program has used that.
+        if copy.as_ref().is_some_and(|copy| copy.metadata.is_dir()) {
+            self.versions.remove(name);
+            return workspace.take_refreshed_flag(name).map(drop);
+        }
         copy.as_ref().map_or(Ok(()), |copy| workspace.remove_renamed_marker(copy))?;
         copy.as_ref().map_or(Ok(()), |_| workspace.save_parent_times(name))?;
         match copy.map_or(Ok(()), |copy| remove_file_if_present(&copy.path)) {

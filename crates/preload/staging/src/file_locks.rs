@@ -283,7 +283,7 @@ impl LockRequest {
 
 #[inline(never)]
 pub(crate) fn has_locks(descriptor: c_int) -> bool {
-    let mut details = Details::new();
+    let mut details = allocate_text();
     read_details(descriptor, &mut details);
     details.contains_text(b"lock:")
 }
@@ -292,7 +292,7 @@ pub(crate) fn has_locks(descriptor: c_int) -> bool {
 /// without a release.
 #[inline(never)]
 pub(crate) fn transfer_listing_lock(descriptor: c_int, copy: c_int) -> Result<()> {
-    let mut details = Details::new();
+    let mut details = allocate_text();
     read_details(descriptor, &mut details);
     let Some(lock) = list_locks(&details, LockKind::Flock).next() else { return Ok(()) };
     LockRequest { descriptor: copy, kind: LockKind::Flock, lock }.apply_lock(false)?;

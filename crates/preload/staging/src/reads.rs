@@ -121,7 +121,7 @@ fn refresh_copy(descriptor: c_int, watch: &Watch, now: u64) {
     }
 }
 
-fn prepare_read(descriptor: c_int) {
+pub(crate) fn prepare_read(descriptor: c_int) {
     let Some(state) = STATES.get(descriptor as usize) else { return };
     let is_in_state = |expected: WatchState| state.load(Relaxed) == expected as u8;
     if is_in_state(WatchState::Ignored) {
@@ -155,7 +155,7 @@ fn prepare_read(descriptor: c_int) {
 }
 
 /// Returns the result of `read`, which reads from `descriptor`.
-fn read_watched<T>(descriptor: c_int, read: impl FnOnce() -> T) -> T {
+pub(crate) fn read_watched<T>(descriptor: c_int, read: impl FnOnce() -> T) -> T {
     prepare_read(descriptor);
     read()
 }
@@ -171,6 +171,10 @@ interpose! {
         |next| read_watched(file, || next(file, parts, count));
     fn preadv | preadv64(file: c_int, parts: Opaque, count: c_int, offset: off_t) -> isize =
         |next| read_watched(file, || next(file, parts, count, offset));
+    fn preadv2 | preadv64v2(file: c_int, parts: Opaque, count: c_int, offset: off_t, flags: c_int) -> isize =
+        |next| read_watched(file, || next(file, parts, count, offset, flags));
+    fn __pread_chk | __pread64_chk(file: c_int, bytes: Opaque, size: usize, offset: off_t, capacity: usize) -> isize =
+        |next| read_watched(file, || next(file, bytes, size, offset, capacity));
 }
 
 unsafe extern "C" fn fill_stream(stream: *mut Stream) -> c_int {

@@ -142,6 +142,8 @@ unsafe fn read_with_shown_id(
     result: *mut impl FileStatus,
     read: impl Fn() -> Result<FileId>,
 ) -> c_int {
+    #[cfg(feature = "staging")]
+    crate::reads::prepare_read(descriptor);
     loop {
         let restore_count = get_restore_count();
         let staged_id = match read() {

@@ -270,8 +270,12 @@ pub(crate) fn check_new_status_flags(descriptor: c_int, flags: c_int) {
 }
 
 interpose! {
-    fn lseek | lseek64(file: c_int, offset: off_t, origin: c_int) -> off_t =
-        |next| record_seek(file, offset, origin, next(file, offset, origin));
+    fn lseek | lseek64(file: c_int, offset: off_t, origin: c_int) -> off_t = |next| {
+        if !matches!(origin, libc::SEEK_SET | libc::SEEK_CUR) {
+            crate::reads::prepare_read(file);
+        }
+        record_seek(file, offset, origin, next(file, offset, origin))
+    };
 }
 
 declare_next! {

@@ -22,6 +22,7 @@ use crate::call_state::get_thread_state;
 use crate::deferred_errors::check_write_during_exit;
 use crate::failures::{check_failed_change, check_preallocation};
 use crate::kernel::{self, Arguments};
+use crate::reads::read_watched;
 use crate::streams::{Stream, replace_stream_function};
 use crate::system_calls::{Caller, IO_URING_SETUP_NUMBER, call_for, syscall};
 use crate::{Opaque, foreign_memory};
@@ -257,7 +258,7 @@ interpose! {
         log_change(file, start, || next(file, mode, offset, length))
     };
     fn splice(source: c_int, from: Opaque, file: c_int, to: Opaque, size: usize, flags: c_int) -> isize =
-        |next| log_change(file, Some(0), || next(source, from, file, to, size, flags));
+        |next| read_watched(source, || log_change(file, Some(0), || next(source, from, file, to, size, flags)));
 
     fn ioctl(file: c_int, request: c_ulong, argument: Opaque) -> c_int = |next| {
         if !is_clone_request(request) {

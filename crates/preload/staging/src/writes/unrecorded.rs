@@ -7,6 +7,7 @@ use respare_interpose::{Errno, declare_next, export, interpose};
 
 use super::appends::invalidate_append_log;
 use crate::failures::{check_preallocation, check_write_result};
+use crate::reads::read_watched;
 use crate::{Opaque, Text};
 
 declare_next! {
@@ -33,11 +34,11 @@ interpose! {
         |next| write_unrecorded(file, || next(file, flag, format, arguments));
 
     fn sendfile | sendfile64(target: c_int, source: c_int, offset: Opaque, size: usize) -> isize =
-        |next| copy_unrecorded(target, || next(target, source, offset, size));
+        |next| read_watched(source, || copy_unrecorded(target, || next(target, source, offset, size)));
     fn copy_file_range(
         source: c_int, from: Opaque, target: c_int, to: Opaque, size: usize, flags: c_uint
     ) -> isize =
-        |next| copy_unrecorded(target, || next(source, from, target, to, size, flags));
+        |next| read_watched(source, || copy_unrecorded(target, || next(source, from, target, to, size, flags)));
 
     fn aio_write | aio_write64(request: *mut libc::aiocb) -> c_int =
         |next| write_unrecorded((*request).aio_fildes, || next(request));
