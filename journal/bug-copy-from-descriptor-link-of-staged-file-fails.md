@@ -15,13 +15,17 @@ Frequency: 4 of 4; control 0 of 1. 4d09dfa5 and test-core have it too..
 
 ## Cause
 
-From reading: stat through /dev/stdin or /dev/fd/N gives the logical identity or the working copy's, and fstat of the
-opened descriptor the other one; cp compares them. By name, the same comparison succeeds.
+`stat` through `/dev/stdin` or `/dev/fd/N` looked only among the descriptors that the process had opened or inspected,
+so it gave the kernel's numbers for an inherited one. `fstat` asks the agent.
 
 ## Fix
 
-Open. The finder proposes: Give stat of a descriptor link the identity that the following open and fstat report.
+`stat` of a descriptor's link gives the numbers that `fstat` of that descriptor does.
+
+## Cost
+
+Counted: one request for the first such call on an inherited descriptor.
 
 ## Test
 
-Case `copy-from-descriptor-link-of-staged-file-fails`, which is expected to fail.
+Case `copy-from-descriptor-link-of-staged-file-fails`.

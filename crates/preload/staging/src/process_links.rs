@@ -51,6 +51,15 @@ pub(crate) fn expand_process_link(
         && !may_have_process_link(expanded)
 }
 
+/// Returns the descriptor of this process whose link `path` is.
+pub(crate) fn parse_descriptor_link(path: &CStr) -> Option<c_int> {
+    let index =
+        [c"/dev/stdin", c"/dev/stdout", c"/dev/stderr"].iter().position(|&link| link == path);
+    let link =
+        || split_own_link(path).filter(|(descriptor, rest)| *descriptor >= 0 && rest.is_empty());
+    index.map(|index| index as c_int).or_else(|| Some(link()?.0))
+}
+
 /// Splits a `path` that starts with the link to a descriptor or to the working directory of this
 /// process into that descriptor and the rest.
 pub(crate) fn split_own_link(path: &CStr) -> Option<(c_int, &CStr)> {

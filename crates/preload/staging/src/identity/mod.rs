@@ -169,6 +169,25 @@ unsafe fn is_empty_path(path: Text) -> bool {
     path.is_null() || unsafe { *path } == 0
 }
 
+/// Returns the descriptor whose file `path` in `directory` is, or -1. An inherited one has no record yet.
+///
+/// # Safety
+/// `path` must be null or a string.
+unsafe fn find_inspected_descriptor(directory: c_int, path: Text) -> c_int {
+    // SAFETY: the caller guarantees it.
+    if unsafe { is_empty_path(path) } {
+        return directory;
+    }
+    #[cfg(feature = "staging")]
+    // SAFETY: `path` is a string.
+    if let Some(number) =
+        crate::process_links::parse_descriptor_link(unsafe { CStr::from_ptr(path) })
+    {
+        return number;
+    }
+    -1
+}
+
 /// # Safety
 /// As for `fstatat`.
 unsafe fn stat_at(
@@ -182,7 +201,7 @@ unsafe fn stat_at(
         if directory == AT_FDCWD && flags & libc::AT_EMPTY_PATH != 0 && is_empty_path(path) {
             path = c".".as_ptr();
         }
-        let descriptor = if is_empty_path(path) { directory } else { -1 };
+        let descriptor = find_inspected_descriptor(directory, path);
         read_with_shown_id(descriptor, result, || {
             status::read_path_status(directory, path, result, flags)
         })
@@ -234,7 +253,7 @@ export! {
     fn statx(at: c_int, path: Text, flags: c_int, mask: c_uint, result: *mut libc::statx) -> c_int = {
         let needed_fields = libc::STATX_TYPE | libc::STATX_NLINK | libc::STATX_CTIME;
         let mask = if mask & libc::STATX_INO != 0 { mask | needed_fields } else { mask };
-        let descriptor = if is_empty_path(path) { at } else { -1 };
+        let descriptor = find_inspected_descriptor(at, path);
         read_with_shown_id(descriptor, result, || status::read_extended_status(at, path, flags, mask, result))
     };
 
