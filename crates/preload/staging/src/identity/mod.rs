@@ -179,8 +179,8 @@ unsafe fn find_inspected_descriptor(directory: c_int, path: Text) -> c_int {
         return directory;
     }
     #[cfg(feature = "staging")]
-    // SAFETY: `path` is a string.
     if let Some(number) =
+        // SAFETY: `path` is a string.
         crate::process_links::parse_descriptor_link(unsafe { CStr::from_ptr(path) })
     {
         return number;
