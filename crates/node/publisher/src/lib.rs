@@ -18,6 +18,7 @@ mod change_writer;
 pub mod claim;
 pub mod completion;
 mod copied_publication;
+pub mod deferred_locks;
 pub mod directory;
 mod directory_attributes;
 mod displaced_files;
@@ -84,6 +85,7 @@ mod version_content;
 mod versions;
 pub mod voter_addresses;
 pub mod working_copies;
+pub mod working_directories;
 
 pub use blocking_writer::BlockingWriter;
 pub use claim::{

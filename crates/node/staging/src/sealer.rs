@@ -143,6 +143,11 @@ impl Sealer {
 
     fn evict_file(&mut self, workspace: &Workspace, name: &OutputName) -> Result<()> {
         let copy = workspace.find_staged(name)?;
+        // Another process has created a directory under a removed name, and the program has used that.
+        if copy.as_ref().is_some_and(|copy| copy.metadata.is_dir()) {
+            self.versions.remove(name);
+            return workspace.take_refreshed_flag(name).map(drop);
+        }
         copy.as_ref().map_or(Ok(()), |copy| workspace.remove_renamed_marker(copy))?;
         copy.as_ref().map_or(Ok(()), |_| workspace.save_parent_times(name))?;
         match copy.map_or(Ok(()), |copy| remove_file_if_present(&copy.path)) {
@@ -185,9 +190,8 @@ impl Sealer {
             let is_outdated =
                 |entry: &Entry| Ok(may_be_unchanged && workspace.is_outdated_copy(name, entry)?);
             let check_base = |sealed: &_| {
-                let is_appended = usage.history.is_appended && !usage.history.is_replaced;
                 let was_held = previous_held_names.contains(name) && !usage.history.is_replaced;
-                workspace.check_published_base(name, sealed, is_appended, was_held)
+                workspace.check_published_base(name, sealed, &usage.history, was_held)
             };
             let kind = match workspace.find_staged(name)? {
                 Some(entry) if entry.is_special_file() => {
@@ -196,6 +200,9 @@ impl Sealer {
                 }
                 Some(entry) if entry.metadata.is_dir() || entry.metadata.is_symlink() => {
                     self.versions.insert(name.clone(), Version::NoFile);
+                    if let Some(base) = self.directory_attributes.get_mut(name) {
+                        *base = workspace.read_replaced_attributes(name)?.unwrap_or(*base);
+                    }
                     workspace.write_published_marker(name, epoch)?;
                     Some(seal_directory_or_link(&entry)?)
                 }
@@ -259,7 +266,7 @@ impl Sealer {
                 extended_attributes,
             });
         }
-        Ok(changes)
+        workspace.check_published_ancestors(&changes).map(|()| changes)
     }
 
     /// Returns [`Change::base_attributes`] and [`Change::extended_attributes`] for the change `kind` of `name`.
