@@ -1,0 +1,32 @@
+# Deferred cuts idle ranks with short commands
+
+## Found by
+
+Tester of fixes.
+
+## Symptom
+
+no fault, automatic interval. Two ranks loop over commands without MPI calls, rank 0 over commands of 0.1 s and rank 1
+over commands of 3 s.
+
+Expected: cuts take under 5% of a rank's time (0.0% on /work/base and /work/test-core, which however save almost no
+epoch there). Got: rank 0 idles in `pclose` for 19 to 25% of 40 s, while the epochs report costs of 0.01 to 0.17 s, so
+the interval stays short. With commands of 0.9 s or 10 s on rank 1: 9% and 10% (1 run each).
+
+Frequency: 5 of 5; control 0 of 2; /work/base 0 of 1; /work/test-core 0 of 2.
+
+## Cause
+
+from the code. `serve_forced_cut` (mpi-wrappers/src/cut.rs) spins for `DEFERRED_CUT_TIMEOUT` = 1 s in each attempt. The
+attempts start again at a period of 1 s for each epoch, and the wait is no cost: `sample_negotiation`
+(supervisor/src/epoch/slowdown.rs) counts only `is_held`, and caps that at a slowdown that is measured in MPI calls, of
+which there are none. The journal records "a pause of up to 1 s per attempt", but not that the interval ignores it.
+
+## Fix
+
+Open. The finder proposes: add the time that a rank spends in `serve_forced_cut` to the epoch's stall, and bound its
+share of the run time across attempts.
+
+## Test
+
+Case `deferred-cuts-idle-ranks-with-short-commands`, which is expected to fail.
