@@ -22,7 +22,7 @@ pub enum Message {
     /// Names a job: the answer to `Join` of a node that does not lead, the leader's periodic
     /// notice to seeds that are not members, and the answer to that notice of an inferior group.
     Announce(Announcement),
-    /// The leader's answer to a `Join` that can never succeed.
+    /// The leader's answer to a `Join`, or to a wait for a take-over, that can never succeed.
     Refuse { reason: String },
     /// A message between members of `job`.
     Member { job: JobId, message: MemberMessage },

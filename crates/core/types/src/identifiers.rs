@@ -58,6 +58,16 @@ define_identifier! {
     LaunchId(u64), "{}"
 }
 
+impl JobId {
+    /// The length of the first message on each connection to an agent.
+    pub const GREETING_BYTES: usize = 28;
+
+    /// Returns the end of that message, by which a process without the secret recognizes a member.
+    pub fn get_greeting_tag(self) -> [u8; 4] {
+        ((self.0 ^ self.0 >> 32) as u32).to_le_bytes()
+    }
+}
+
 /// An agent and the address on which it accepts connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Peer {

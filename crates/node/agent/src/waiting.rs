@@ -1,11 +1,14 @@
 //! Tells the user what an agent waits for, and bounds the wait for the start of the job.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use respare_protocol::Node;
 use respare_protocol::state::Phase;
-use respare_shard::Shard;
+use respare_shard::{Shard, run_in_background};
+use respare_types::JobId;
 use respare_types::event::Outcome;
 
 use crate::admin::Wait;
@@ -31,6 +34,34 @@ pub(crate) struct WaitMonitor {
     /// The `start_index` of the current outage, and when this agent has learned of it.
     outage: Option<(u64, Instant)>,
     stage_monitor: StageMonitor,
+    end_probe: EndProbe,
+}
+
+/// Looks for the job's end in the shared output directory, since no member may be left to report it.
+#[derive(Default)]
+struct EndProbe {
+    job: Option<JobId>,
+    /// A probe that is in progress, and may be blocked, holds another reference.
+    has_ended: Arc<AtomicBool>,
+    time_since_probe: Duration,
+}
+
+impl EndProbe {
+    /// Call it while the agent has no leader. Returns whether the job has ended.
+    fn poll_marker(&mut self, config: &AgentConfig, elapsed: Duration) -> bool {
+        self.time_since_probe += elapsed;
+        if self.time_since_probe >= 2 * config.job.failure_timeout
+            && Arc::strong_count(&self.has_ended) == 1
+            && let Some(job) = self.job.or(config.take_over.map(|(job, _)| job))
+        {
+            self.time_since_probe = Duration::ZERO;
+            let (directory, has_ended) = (config.output_directory.clone(), self.has_ended.clone());
+            run_in_background(move || {
+                has_ended.fetch_or(respare_publisher::has_job_ended(&directory, job), Relaxed);
+            });
+        }
+        self.has_ended.load(Relaxed)
+    }
 }
 
 /// On the leader, reports a long start or recovery at doubling intervals.
@@ -97,6 +128,7 @@ impl WaitMonitor {
             has_started: false,
             outage: None,
             stage_monitor: StageMonitor::default(),
+            end_probe: EndProbe::default(),
         }
     }
 
@@ -118,8 +150,8 @@ impl WaitMonitor {
         })
     }
 
-    /// Prints a notice at doubling intervals. Returns an outcome if the job has not started long
-    /// after the protocol's own timeouts.
+    /// Prints a notice at doubling intervals. Returns an outcome if the job has ended without this
+    /// agent, or has not started long after the protocol's own timeouts.
     pub fn poll_wait(&mut self, config: &AgentConfig, node: &Node<Arc<Shard>>) -> Option<Outcome> {
         let failure_timeout = config.job.failure_timeout;
         let elapsed = std::mem::replace(&mut self.polled_at, Instant::now()).elapsed();
@@ -127,6 +159,9 @@ impl WaitMonitor {
         let state = node.get_state();
         let is_established = state.is_some_and(|state| state.is_established());
         self.has_started |= is_established;
+        if let Some(state) = state.filter(|state| state.output_token.is_some()) {
+            self.end_probe.job = Some(state.job);
+        }
         let timeout = match self.has_started {
             true => config.job.unrecoverable_timeout,
             false => config.job.start_timeout,
@@ -143,7 +178,11 @@ impl WaitMonitor {
         {
             self.max_member_count = self.max_member_count.max(member_count);
             (self.waiting_time, self.notice_time) = (Duration::ZERO, Duration::ZERO);
+            self.end_probe.time_since_probe = Duration::ZERO;
             return None;
+        }
+        if self.end_probe.poll_marker(config, elapsed.min(failure_timeout)) {
+            return Some(Outcome::describe_unreachable_job());
         }
         self.waiting_time += elapsed.min(failure_timeout);
         let delay = (NOTICE_DELAY_FACTOR * failure_timeout).max(MIN_NOTICE_DELAY).min(timeout / 2);

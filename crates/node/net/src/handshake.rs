@@ -1,7 +1,8 @@
 //! Mutual proof of the job's secret. All messages have a fixed size, and nothing but the version
 //! is interpreted before its MAC is verified.
 //!
-//! 1. Each side sends a greeting: magic, protocol version and a nonce.
+//! 1. Each side sends a greeting: magic, protocol version and a nonce. The nonce of a job's
+//!    member ends with [`JobId::get_greeting_tag`].
 //! 2. The client sends an [`Introduction`] and a MAC over it and both greetings.
 //! 3. The server sends a [`Reply`] and a MAC over it and the client's MAC.
 
@@ -17,10 +18,9 @@ use crate::Service;
 /// Agents connect only if their versions are equal.
 pub const PROTOCOL_VERSION: u32 = 6;
 const MAGIC: &[u8; 8] = b"respare\0";
-const GREETING_BYTES: usize = MAGIC.len() + size_of::<u32>() + 16;
 const BODY_BYTES: usize = 96;
 
-type Greeting = [u8; GREETING_BYTES];
+type Greeting = [u8; JobId::GREETING_BYTES];
 type Body = [u8; BODY_BYTES];
 type Mac = [u8; blake3::OUT_LEN];
 
@@ -113,8 +113,10 @@ impl Reply {
     }
 }
 
-fn create_greeting() -> Greeting {
-    let fields: [&[u8]; 3] = [MAGIC, &PROTOCOL_VERSION.to_le_bytes(), &rand::random::<[u8; 16]>()];
+fn create_greeting(job: Option<JobId>) -> Greeting {
+    let tag = job.map_or_else(rand::random, JobId::get_greeting_tag);
+    let fields: [&[u8]; 4] =
+        [MAGIC, &PROTOCOL_VERSION.to_le_bytes(), &rand::random::<[u8; 12]>(), &tag];
     fields.concat().try_into().expect("the fields add up to GREETING_BYTES")
 }
 
@@ -146,7 +148,7 @@ pub(crate) async fn introduce_client(
     secret: &Secret,
     introduction: &Introduction,
 ) -> Result<Incarnation, ConnectError> {
-    let (greeting, body) = (create_greeting(), encode_body(introduction));
+    let (greeting, body) = (create_greeting(None), encode_body(introduction));
     // A listener that closes can discard a connection silently. Only data then causes a reset.
     stream.write_all(&greeting).await?;
     let server_greeting = read_greeting(stream).await?;
@@ -168,7 +170,7 @@ pub(crate) async fn authenticate_client(
     incarnation: Incarnation,
     job: Option<JobId>,
 ) -> Result<Introduction, ConnectError> {
-    let greeting = create_greeting();
+    let greeting = create_greeting(job);
     stream.write_all(&greeting).await?;
     let client_greeting = read_greeting(stream).await?;
     let body: Body = read_array(stream).await?;

@@ -186,10 +186,13 @@ pub fn find_launch_directory(path: &Path) -> Option<&Path> {
 /// Lists the job directories in `launch_directory`.
 pub fn list_job_directories(launch_directory: &Path) -> Result<Vec<PathBuf>> {
     nfs::detect_mount(launch_directory);
-    let mut paths = list_directory(&launch_directory.join(HIDDEN_DIRECTORY))?;
-    // Another user's job directory may be unreadable.
-    paths.retain(|path| is_present(&path.join(HIDDEN_DIRECTORY)));
-    Ok(paths)
+    let paths = list_directory(&launch_directory.join(HIDDEN_DIRECTORY))?.into_iter();
+    let check_path = |path: PathBuf| match find_metadata(&path.join(HIDDEN_DIRECTORY)) {
+        Err(error) if error.is_outage() => Some(Err(error)),
+        // Another user's job directory may be unreadable.
+        result => result.ok()?.map(|_| Ok(path)),
+    };
+    paths.filter_map(check_path).collect()
 }
 
 pub fn get_log_name(rank: Rank) -> String {

@@ -6,7 +6,9 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
+use respare_types::JobId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +23,8 @@ use crate::record::encode;
 pub const JOB_TEMPORARY_VARIABLE: &str = "RESPARE_JOB_TMPDIR";
 /// Likewise for `XDG_CACHE_HOME`.
 pub const JOB_CACHE_VARIABLE: &str = "RESPARE_JOB_CACHE_HOME";
+/// The job whose environment or umask has replaced that of this process, which must join no other.
+pub static ADOPTED_JOB: OnceLock<JobId> = OnceLock::new();
 const RECORD_NAME: &str = "launch";
 /// Exists once a rank has created an entry in `TMPDIR`.
 const TEMPORARY_USE_MARKER_NAME: &str = "uses-tmpdir";
@@ -96,6 +100,11 @@ fn read_umask() -> Option<u32> {
 impl OutputDirectory {
     /// Records the current directory, the environment and the umask, unless another agent has done so.
     pub fn record_launch(&self, unprotected_directories: &[PathBuf]) -> Result<()> {
+        if let Some(job_id) = ADOPTED_JOB.get().filter(|&&job_id| job_id != self.job_id) {
+            return Err(OutputError::Other(format!(
+                "this agent has adopted the environment of job {job_id}, which has since ended; start it again"
+            )));
+        }
         if LaunchRecord::read(&self.staging)?.is_some() {
             return Ok(());
         }

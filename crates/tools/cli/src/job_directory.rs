@@ -4,24 +4,26 @@ use std::fs::{self, DirBuilder, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use respare_publisher::claim::list_claiming_jobs;
 use respare_publisher::directory::{
     HIDDEN_DIRECTORY, find_launch_directory, get_capture_path, list_job_directories,
 };
-use respare_publisher::error::IoTolerance;
+use respare_publisher::error::{IoTolerance, is_disk_full, is_outage_error};
 pub use respare_publisher::liveness::AGENT_EXIT_TIMEOUT;
 use respare_publisher::liveness::{has_live_agents, release_killed_job};
 use respare_publisher::{OutputError, check_output_directory, complete_last_publication};
 use respare_types::JobId;
 use rustix::process::geteuid;
 
+use crate::console::print_diagnostic;
 use crate::options::JobOptions;
 
 /// Set for `--spare-command`.
 pub const OUTPUT_DIRECTORY_VARIABLE: &str = "RESPARE_OUTPUT_DIRECTORY";
+const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl JobOptions {
     /// Completes what killed jobs had begun to publish in the current directory, or in the
@@ -157,10 +159,50 @@ pub fn list_unfinished_jobs(
         None => [list_job_directories(&launch_directory)?, vec![launch_directory]].concat(),
     };
     let find_job = |path: PathBuf| match check_output_directory(&path, true) {
-        Err(OutputError::UnfinishedJob { job_id, .. }) => Some((path, job_id)),
+        Err(OutputError::UnfinishedJob { job_id, .. }) => Some(Ok((path, job_id))),
+        Err(error) if error.is_outage() => Some(Err(error.into())),
         _ => None,
     };
-    Ok(paths.into_iter().filter_map(find_job).collect())
+    paths.into_iter().filter_map(find_job).collect()
+}
+
+/// Returns `false` only if no agent of an unfinished job in `output_directory` is known to be alive, and no
+/// outage can hide one.
+pub fn may_have_live_job(output_directory: &Path) -> bool {
+    let find_agents = || match list_unfinished_jobs(Some(output_directory))?.pop() {
+        Some((path, job)) => Ok(has_live_agents(&path, job, Duration::ZERO)?),
+        None => Ok(false),
+    };
+    find_agents().unwrap_or_else(|error| is_outage(&error))
+}
+
+fn is_outage(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(OutputError::is_outage)
+        || error
+            .downcast_ref::<io::Error>()
+            .is_some_and(|it| is_outage_error(it) || is_disk_full(it.kind()))
+}
+
+/// Repeats `operation` for up to `timeout` while it fails with an error that a running job waits for.
+pub fn repeat_during_outage<T>(
+    timeout: Duration,
+    mut operation: impl FnMut() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let (mut failed_at, mut has_warned) = (None, false);
+    loop {
+        match operation() {
+            Err(error)
+                if is_outage(&error)
+                    && failed_at.get_or_insert_with(Instant::now).elapsed() < timeout =>
+            {
+                if !std::mem::replace(&mut has_warned, true) {
+                    print_diagnostic(&format!("waiting for the file system: {error:#}"));
+                }
+                std::thread::sleep(OUTAGE_POLL_INTERVAL);
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Returns the only one of the `paths` of running jobs.

@@ -19,8 +19,9 @@ use serde::{Deserialize, Serialize};
 use crate::values::parse_duration;
 
 const JOB_VARIABLE: &str = "RESPARE_JOB_ID";
-/// The time in which the command of a lost node dies with it.
-const COMMAND_EXIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time in which the command of a lost node ends or dies with it, unless its host is frozen.
+const COMMAND_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns whether a spare command has led to this process, and the job that ran it has ended. A
 /// scheduler can start a request on the nodes that the ending job frees, before its withdrawal.
@@ -113,16 +114,17 @@ impl SpareCommands {
 }
 
 /// Returns the empty file `marker` with a lock, which the command inherits as its stdin. Returns `None`
-/// if the command of an earlier requester still runs, or has ended while that requester was alive.
+/// if the command of an earlier requester has ended while that requester was alive. Fails if it keeps
+/// the lock, so that the job makes another request unless a node has joined.
 fn acquire_request(marker: &Path) -> io::Result<Option<File>> {
     let file = File::options().read(true).write(true).create(true).truncate(false).open(marker)?;
     let deadline = Instant::now() + COMMAND_EXIT_TIMEOUT;
     // Without locks, the job may get one spare too many.
-    while matches!(file.try_lock(), Err(TryLockError::WouldBlock)) {
+    while matches!(file.try_lock(), Err(TryLockError::WouldBlock)) && file.metadata()?.len() == 0 {
         if Instant::now() >= deadline {
-            return Ok(None);
+            return Err(io::Error::other("the --spare-command of a lost node still has its lock"));
         }
-        std::thread::sleep(COMMAND_EXIT_TIMEOUT / 20);
+        std::thread::sleep(LOCK_POLL_INTERVAL);
     }
     Ok((file.metadata()?.len() == 0).then_some(file))
 }

@@ -82,6 +82,10 @@ impl Coordinator {
         let mut spares = Vec::from_iter(state.get_spares().filter(|spare| {
             spare.launch == launch && self.is_fit_successor(spare.peer.incarnation)
         }));
+        if departing.iter().any(|member| member.role == Role::Worker) {
+            let required_bytes = self.get_successor_budget(state);
+            spares.retain(|spare| self.has_budget(spare.peer.incarnation, required_bytes));
+        }
         let has_all_ports = |spare: &&Member| {
             self.get_report(spare.peer.incarnation).is_some_and(|it| it.lost_ports.is_empty())
         };
@@ -128,6 +132,7 @@ impl Coordinator {
             && state.count_extra_nodes() > state.config.min_extra_node_count as usize
             && state.can_drain(node)
             && self.is_fit_successor(spare)
+            && self.has_budget(spare, self.get_successor_budget(state))
             && self.get_report(spare).is_some_and(|report| report.lost_ports.is_empty());
         let [departing, spares] = [node, spare].map(|node| vec![&state.members[&node]]);
         is_due.then_some(DueHandover { launch: state.launch, departing, spares })

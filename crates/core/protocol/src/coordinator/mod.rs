@@ -3,6 +3,7 @@
 //! Nothing here is replicated. A new leader starts with an empty coordinator and learns everything
 //! from the next reports.
 
+mod admission;
 mod detector;
 mod epochs;
 mod faults;

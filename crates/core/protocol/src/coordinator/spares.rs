@@ -11,6 +11,7 @@ use respare_types::signal::JobSignal;
 
 use super::{ChangeTimer, Coordinator, View};
 use crate::entry::Entry;
+use crate::message::MountFault::Unresponsive;
 use crate::state::Phase;
 
 /// Each failed request doubles the delay before the next one, up to this many times.
@@ -66,7 +67,8 @@ impl Coordinator {
         {
             return None;
         }
-        let (requester, timeout) = self.choose_requester()?;
+        let (requester, timeout) = self.choose_requester(state.counters.failed_request_count)?;
+        let can_use_mount = self.get_mount_fault(requester).is_none();
         let timers = &mut self.request_timers;
         if state.has_handover() && state.members.values().any(|it| state.is_relocating(it)) {
             timers.rejoin_deadline = now + state.config.failure_timeout * REJOIN_FACTOR;
@@ -83,7 +85,10 @@ impl Coordinator {
                 return Some(Entry::FailSpareRequest { request, reason });
             }
             // Only a shared output directory tells whether the lost requester had run the command.
-            if !state.members.contains_key(previous) && state.output_token.is_some() {
+            let is_blocked =
+                can_use_mount && report.is_some_and(|it| it.mount_fault == Some(Unresponsive));
+            if (is_blocked || !state.members.contains_key(previous)) && state.output_token.is_some()
+            {
                 return Some(Entry::RequestSpare { request, requester });
             }
         }
@@ -113,13 +118,22 @@ impl Coordinator {
         }
     }
 
-    /// Returns a healthy member that has a spare command, with its timeout for requests.
-    fn choose_requester(&self) -> Option<(Incarnation, Duration)> {
-        self.reports.iter().find_map(|(&member, received)| {
-            let timeout = received.report.spare_timeout?;
-            let is_healthy =
-                received.report.fault.is_none() && !self.detector.get_suspects().contains(&member);
+    /// Returns a healthy member that has a spare command, with its timeout for requests. Each failure
+    /// selects the next one, since the cause can be its host.
+    fn choose_requester(&self, failure_count: u32) -> Option<(Incarnation, Duration)> {
+        let candidates = self.reports.iter().filter_map(|(&member, received)| {
+            let report = &received.report;
+            let timeout = report.spare_timeout?;
+            let is_healthy = report.fault.is_none()
+                && report.output_token.is_some()
+                && !self.detector.get_suspects().contains(&member);
             is_healthy.then_some((member, timeout))
-        })
+        });
+        let mut candidates = Vec::from_iter(candidates);
+        let has_mount = |&(member, _): &_| self.get_mount_fault(member).is_none();
+        if candidates.iter().any(has_mount) {
+            candidates.retain(has_mount);
+        }
+        Some(candidates[(failure_count as usize).checked_rem(candidates.len())?])
     }
 }

@@ -1,10 +1,11 @@
 //! Decisions that admit nodes, start the job and keep the Raft group complete.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use respare_types::Incarnation;
 use respare_types::event::Outcome;
 
+use super::admission::find_shared_token;
 use super::{Coordinator, View};
 use crate::entry::{Entry, VoterChange};
 use crate::placement::{get_max_domain_size, place_nodes};
@@ -96,16 +97,15 @@ impl Coordinator {
     /// Starts the job once no other group can: by the claim of a shared directory, or else by the
     /// claims of a quorum of the seeds.
     fn decide_start(&mut self, View { state, bootstrap_seeds, now, .. }: View) -> Option<Entry> {
-        let (mut tokens, mut seeds) = (BTreeSet::new(), SeedSet::default());
+        let (mut tokens, mut seeds) = (BTreeMap::new(), SeedSet::default());
         for &member in state.members.keys() {
             let report = self.get_report(member)?;
-            tokens.insert(report.output_token?);
+            tokens.insert(member, report.output_token?);
             seeds = seeds.merge_with(report.seeds);
         }
-        let output_token = tokens.first().copied().filter(|_| tokens.len() == 1);
-        let is_shared = output_token.is_some() && state.members.len() > 1;
+        let is_shared = tokens.len() > 1 && tokens.values().min() == tokens.values().max();
         if is_shared || seeds.is_quorum(bootstrap_seeds.len()) {
-            return Some(Entry::Start { output_token });
+            return Some(Entry::Start { output_token: find_shared_token(state, &tokens) });
         }
         (self.seed_timer.get_elapsed((), now) >= state.config.start_timeout).then(|| {
             let absent = bootstrap_seeds.iter().enumerate();

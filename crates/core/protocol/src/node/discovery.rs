@@ -3,7 +3,7 @@
 //! Bootstrapping needs no agreement: a group touches nothing before it has all the nodes that the job
 //! requires, and of two groups that meet, one dissolves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +23,8 @@ pub(super) struct Discovery {
     seed_index: Option<u32>,
     /// When each seed last answered that it has no job.
     idle_seeds: BTreeMap<u32, Duration>,
+    /// The agents at `NodeConfig::known_addresses` that have answered so.
+    idle_addresses: BTreeSet<SocketAddr>,
     /// The latest failure at each address, and since when the address has not answered.
     failures: BTreeMap<SocketAddr, (AddressFailure, Duration)>,
     job_heard_at: Option<Duration>,
@@ -63,6 +65,7 @@ impl Discovery {
             Message::NoJob { seed_index: Some(index) } => {
                 self.idle_seeds.insert(index, now);
             }
+            Message::NoJob { seed_index: None } => _ = self.idle_addresses.insert(sender.address),
             Message::Announce(announcement)
                 if context.config.previous_job.is_none_or(|job| job == announcement.job)
                     && (announcement.is_established || accepts_forming_group) =>
@@ -187,6 +190,15 @@ impl Discovery {
             }
             AddressFailure::Refused => None,
         });
+        // A silent host can be a member of the job that keeps this node from bootstrapping one.
+        let have_all_answered = addresses.clone().all(|address| {
+            self.failures.contains_key(address)
+                || self.idle_addresses.contains(address)
+                || self
+                    .idle_seeds
+                    .keys()
+                    .any(|&index| config.seeds.get(index as usize) == Some(address))
+        });
         let have_all_failed = silence >= timeout
             && addresses.all(|address| {
                 self.failures.get(address).is_some_and(|&(_, since)| now - since >= timeout)
@@ -197,7 +209,9 @@ impl Discovery {
         }
         let message = match (rejection, &config.bootstrap_error) {
             (Some(rejection), _) if have_all_failed || has_timed_out => rejection,
-            (_, Some(error)) if silence >= timeout * 3 => error.clone(),
+            (_, Some(error)) if have_all_answered && silence >= timeout * 3 || has_timed_out => {
+                error.clone()
+            }
             _ if has_timed_out => format!(
                 "no job answered at the seeds {:?} within --unrecoverable-timeout; at least one of them \
                  must be the --listen address of a running agent",

@@ -2,6 +2,7 @@
 
 use super::arguments::AgentArguments;
 use super::network_choice::NetworkChooser;
+use crate::job_directory::may_have_live_job;
 use crate::monitor::JobLocation;
 use crate::network::{find_own_address, resolve_address};
 use crate::secret::read_secret;
@@ -121,6 +122,7 @@ impl AgentArguments {
             // An agent that joins a running job must not wait.
             self.job.release_output_directory(Duration::ZERO)?;
         }
+        self.adopt_started_job()?;
         let seeds = self.seeds.iter().filter(|seed| !seed.trim().is_empty());
         let seeds: Vec<SocketAddr> =
             seeds.map(|seed| resolve_address("--seeds", seed, None)).collect::<Result<_, _>>()?;
@@ -188,7 +190,7 @@ impl AgentArguments {
     pub(super) fn wait_for_running_job(&self) -> anyhow::Result<(JobId, Vec<SocketAddr>)> {
         let directory = &self.job.output_directory;
         let location = JobLocation::new(directory.clone(), self.secret_file.clone());
-        let deadline = Instant::now() + self.job.get_start_timeout();
+        let start = Instant::now();
         let mut reported_cause = String::new();
         let check_running = || {
             let view = location.send_request(AdminRequest::Status)?;
@@ -209,7 +211,10 @@ impl AgentArguments {
                 ));
                 reported_cause = cause;
             }
-            if Instant::now() >= deadline {
+            // A job that is alive waits longer for the end of an outage.
+            if start.elapsed() >= self.job.get_unrecoverable_timeout()
+                || start.elapsed() >= self.job.get_start_timeout() && !may_have_live_job(directory)
+            {
                 return Err(
                     error.context("--join found no running job within --unrecoverable-timeout")
                 );

@@ -1,16 +1,19 @@
-//! Gives an agent with `--join` the launch directory, the environment and the umask of its job, so that
-//! a rank finds the same inputs and settings on every node.
+//! Gives an agent that joins the environment and the umask of its job, and with `--join` its launch
+//! directory, so that a rank finds the same inputs and settings on every node.
 
-use std::ffi::OsStr;
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf, absolute};
 
 use anyhow::Context;
 use respare_publisher::directory::OutputDirectory;
-use respare_publisher::launch_record::LaunchRecord;
+use respare_publisher::launch_record::{ADOPTED_JOB, LaunchRecord};
 use respare_slurm::variables::matches_any;
 use respare_types::JobId;
+use rustix::fs::Mode;
 
 use super::AgentArguments;
+use crate::job_directory::{has_other_owner, list_unfinished_jobs};
 use crate::options::JobOptions;
 
 /// The variables that describe a host, a session or a scheduler's job. A `*` ends a prefix.
@@ -35,7 +38,43 @@ fn resolve_path(path: &Path) -> Option<PathBuf> {
         .find_map(|parent| Some(parent.canonicalize().ok()?.join(path.strip_prefix(parent).ok()?)))
 }
 
+/// Call it before any thread uses the environment.
+fn adopt_environment(directory: &OutputDirectory, record: &LaunchRecord) -> anyhow::Result<()> {
+    let select_variables = |variables: Vec<(OsString, OsString)>| {
+        BTreeMap::from_iter(
+            variables.into_iter().filter(|(name, value)| is_job_variable(name, value)),
+        )
+    };
+    let own_variables = select_variables(std::env::vars_os().collect());
+    let job_variables = select_variables(record.variables.clone());
+    // SAFETY: the only other thread writes diagnostics.
+    unsafe {
+        own_variables.keys().for_each(|name| std::env::remove_var(name));
+        job_variables.iter().for_each(|(name, value)| std::env::set_var(name, value));
+    }
+    super::job_directories::adopt_job_directories(directory, &record.variables)?;
+    let job_umask = record.umask.map(Mode::from_raw_mode);
+    if job_umask.map(rustix::process::umask) != job_umask || own_variables != job_variables {
+        ADOPTED_JOB.get_or_init(|| directory.job_id);
+    }
+    Ok(())
+}
+
 impl AgentArguments {
+    /// For an agent with `--seeds`: adopts the environment and the umask of a job that has already started.
+    pub(super) fn adopt_started_job(&self) -> anyhow::Result<()> {
+        let path = absolute(&self.job.output_directory)?;
+        let Some((_, job)) = list_unfinished_jobs(Some(&path))?.pop() else { return Ok(()) };
+        let directory = OutputDirectory::new(&path, job);
+        // Another user's job refuses this agent.
+        if !has_other_owner(&directory.staging)
+            && let Some(record) = LaunchRecord::read(&directory.staging)?
+        {
+            adopt_environment(&directory, &record)?;
+        }
+        Ok(())
+    }
+
     /// Returns whether a job that has since ended has requested this agent, and prints that.
     pub(super) fn report_obsolete_request(&self) -> bool {
         let is_obsolete =
@@ -53,7 +92,7 @@ impl JobOptions {
         let directory = OutputDirectory::new(&absolute(&self.output_directory)?, job);
         // Its environment could run that user's code with this one's rights.
         anyhow::ensure!(
-            !crate::job_directory::has_other_owner(&directory.staging),
+            !has_other_owner(&directory.staging),
             "job {job} in {} belongs to another user",
             self.output_directory.display()
         );
@@ -66,20 +105,7 @@ impl JobOptions {
                 format!("cannot enter the job's launch directory {}", launch_directory.display())
             })?;
         }
-        for (name, _) in std::env::vars_os().filter(|(name, value)| is_job_variable(name, value)) {
-            // SAFETY: the only other thread writes diagnostics.
-            unsafe { std::env::remove_var(name) };
-        }
-        for (name, value) in
-            record.variables.iter().filter(|(name, value)| is_job_variable(name, value))
-        {
-            // SAFETY: as above.
-            unsafe { std::env::set_var(name, value) };
-        }
-        super::job_directories::adopt_job_directories(&directory, &record.variables)?;
-        if let Some(umask) = record.umask {
-            rustix::process::umask(rustix::fs::Mode::from_raw_mode(umask));
-        }
+        adopt_environment(&directory, &record)?;
         Ok(Some(record))
     }
 

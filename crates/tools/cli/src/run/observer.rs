@@ -358,7 +358,7 @@ impl<'a> JobObserver<'a> {
         let directory = &self.options.output_directory;
         let Some(launch_index) = self.launch_index else {
             let is_running =
-                || list_unfinished_jobs(Some(directory)).is_ok_and(|jobs| !jobs.is_empty());
+                || !list_unfinished_jobs(Some(directory)).is_ok_and(|jobs| jobs.is_empty());
             return Some(match signal.or(self.signal_relay.cancellation_signal) {
                 Some(signal) => Ending::Interrupted(signal),
                 None if self.outcome.is_some() || !is_running() => Ending::MissedJob,

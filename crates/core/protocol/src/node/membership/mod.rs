@@ -212,6 +212,13 @@ impl<S: Clone> Membership<S> {
                     voter.record_news();
                 }
             }
+            Message::Refuse { reason }
+                if self.get_leader() == Some(sender)
+                    && state.is_incoming(context.get_incarnation())
+                    && state.get_stripe_of(context.get_incarnation()).is_none() =>
+            {
+                context.terminate_node(Termination::GaveUp(Outcome::Misconfigured(reason)))
+            }
             Message::Announce(other) if other.job != state.job => {
                 self.handle_other_group(context, sender, other)
             }
@@ -274,6 +281,12 @@ impl<S: Clone> Membership<S> {
                     );
                     if let Some(leadership) = voter.leadership.as_ref().filter(|_| is_heartbeat) {
                         leadership.send_update(context, &self.replica, sender, applied_index);
+                        let (coordinator, state) = (&leadership.coordinator, &self.replica.state);
+                        if let Some(reason) =
+                            coordinator.find_take_over_refusal(state, sender.incarnation)
+                        {
+                            context.send_message(sender, Message::Refuse { reason });
+                        }
                     }
                 }
             }

@@ -1,5 +1,7 @@
 //! Compares a member with the job state, and reports its condition to the leader.
 
+use respare_types::event::Role;
+
 use super::Membership;
 use crate::coordinator::ReceivedReport;
 use crate::message::{MemberMessage, MountFault, Report};
@@ -11,6 +13,12 @@ impl<S: Clone> Membership<S> {
     /// Issues the commands that the job state calls for, and reports the result.
     pub(super) fn reconcile_node(&mut self, context: &mut Context<S>) {
         let (own, now) = (context.get_incarnation(), context.clock.now);
+        // The job can start without the nodes that have claimed another directory.
+        if let Some((token, shared)) = self.output_token.zip(self.replica.state.output_token)
+            && token != shared
+        {
+            return self.handle_claim(context, Ok(token));
+        }
         let state = &*self.replica.state;
         if matches!(state.phase, Phase::Claiming | Phase::Running) && !self.is_claim_requested {
             self.is_claim_requested = true;
@@ -19,6 +27,9 @@ impl<S: Clone> Membership<S> {
         if state.phase == Phase::Running && self.output_token.is_some() {
             self.participant.issue_commands(context, state);
             self.services.issue_commands(context, state, self.queries);
+        } else if state.phase == Phase::Running && state.members[&own].role == Role::Parity {
+            // Parity needs no file system, and no epoch opens before its repair.
+            self.participant.issue_commands(context, state);
         }
         self.requests.retain(|request| match request {
             Request::Stop => !state.stop_requested,
