@@ -29,7 +29,7 @@ use crate::file_system::is_shareable;
 use crate::nfs;
 use crate::plans::PLANS_DIRECTORY;
 use crate::plans::unconfirmed::commit_unconfirmed_epochs;
-use crate::voter_addresses::are_voters_suspended;
+use crate::voter_addresses::has_live_voters;
 
 /// The time that the agents of a command get to exit after it was killed.
 pub const AGENT_EXIT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -190,8 +190,9 @@ fn is_job_dead(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<boo
             return Ok(false);
         }
     }
-    // The locks of a suspended job may be local to its hosts. The next job's agents can have its addresses.
-    Ok(!are_voters_suspended(path) || has_job_ended(path, job_id))
+    // The locks of a suspended job may be local to its hosts, and an outage can cost a running job its
+    // locks and heartbeats. The next job's agents can have its addresses.
+    Ok(!has_live_voters(path, job_id) || has_job_ended(path, job_id))
 }
 
 /// Returns whether an agent of `job_id` shows that it is alive, and stays so for `exit_timeout`.

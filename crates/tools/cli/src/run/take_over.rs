@@ -19,7 +19,7 @@ use respare_types::{JobId, LaunchId};
 use super::batch_script::LauncherLock;
 use super::stdout_journal::JournalFiles;
 use crate::console::print_diagnostic;
-use crate::job_directory::{list_unfinished_jobs, select_only_job};
+use crate::job_directory::{list_unfinished_jobs, repeat_during_outage, select_only_job};
 use crate::monitor::JobLocation;
 use crate::options::JobOptions;
 use crate::secret::{get_secret_path, read_secret, write_private_file};
@@ -49,6 +49,10 @@ fn get_request_path(output_directory: &Path, job: JobId) -> PathBuf {
 impl TakeOver {
     /// Finds the running job, if there is one, and sets `options.output_directory`.
     pub fn find_job(options: &mut JobOptions) -> anyhow::Result<Option<Self>> {
+        repeat_during_outage(options.get_unrecoverable_timeout(), || Self::attempt_search(options))
+    }
+
+    fn attempt_search(options: &mut JobOptions) -> anyhow::Result<Option<Self>> {
         options.check_options()?;
         ensure!(
             options.mpi_launcher.as_deref().and_then(respare_slurm::launcher::strip_srun).is_none(),
@@ -92,7 +96,7 @@ fn wait_for_running_job(options: &JobOptions) -> anyhow::Result<Option<(PathBuf,
                 return Ok(Some((path, state)));
             }
             Ok(_) => answered_at = Instant::now(),
-            Err(_) if answered_at.elapsed() < options.get_start_timeout() => {}
+            Err(_) if answered_at.elapsed() < options.get_unrecoverable_timeout() => {}
             Err(error) => {
                 return Err(error.context(format!(
                     "--take-over has not reached the job in {} within --unrecoverable-timeout",
