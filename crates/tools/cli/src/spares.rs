@@ -19,9 +19,10 @@ use serde::{Deserialize, Serialize};
 use crate::values::parse_duration;
 
 const JOB_VARIABLE: &str = "RESPARE_JOB_ID";
-/// The time in which the command of a lost node ends or dies with it, unless its host is frozen.
-const COMMAND_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The time in which the command of a lost node dies with it.
+const COMMAND_EXIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time for which a lost requester can keep its locks before its host counts as frozen.
+const FROZEN_HOST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns whether a spare command has led to this process, and the job that ran it has ended. A
 /// scheduler can start a request on the nodes that the ending job frees, before its withdrawal.
@@ -114,19 +115,31 @@ impl SpareCommands {
 }
 
 /// Returns the empty file `marker` with a lock, which the command inherits as its stdin. Returns `None`
-/// if the command of an earlier requester has ended while that requester was alive. Fails if it keeps
-/// the lock, so that the job makes another request unless a node has joined.
+/// if the command of an earlier requester still runs, or has ended while that requester was alive.
 fn acquire_request(marker: &Path) -> io::Result<Option<File>> {
-    let file = File::options().read(true).write(true).create(true).truncate(false).open(marker)?;
-    let deadline = Instant::now() + COMMAND_EXIT_TIMEOUT;
-    // Without locks, the job may get one spare too many.
-    while matches!(file.try_lock(), Err(TryLockError::WouldBlock)) && file.metadata()?.len() == 0 {
-        if Instant::now() >= deadline {
-            return Err(io::Error::other("the --spare-command of a lost node still has its lock"));
-        }
-        std::thread::sleep(LOCK_POLL_INTERVAL);
-    }
+    let Some(file) = lock_file(marker, COMMAND_EXIT_TIMEOUT)? else { return Ok(None) };
     Ok((file.metadata()?.len() == 0).then_some(file))
+}
+
+/// Locks `path`, which no command inherits, so that the lock ends with this agent. If that of a lost requester
+/// stays, its host has frozen or crashed, and its command's lock proves nothing either.
+fn acquire_requester_lock(path: &Path) -> io::Result<File> {
+    lock_file(path, FROZEN_HOST_TIMEOUT)?
+        .ok_or_else(|| io::Error::other("a lost node has not finished its --spare-command"))
+}
+
+/// Returns `None` if another process keeps its lock for `timeout`.
+fn lock_file(path: &Path, timeout: Duration) -> io::Result<Option<File>> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    let deadline = Instant::now() + timeout;
+    // Without locks, the job may get one spare too many.
+    while matches!(file.try_lock(), Err(TryLockError::WouldBlock)) {
+        if Instant::now() >= deadline {
+            return Ok(None);
+        }
+        std::thread::sleep(COMMAND_EXIT_TIMEOUT / 20);
+    }
+    Ok(Some(file))
 }
 
 impl SpareProvider for SpareCommands {
@@ -139,6 +152,7 @@ impl SpareProvider for SpareCommands {
         // The coordinator passes the requests of a lost node on, whether or not it had made them.
         let marker = self.output_directory.join(format!(".respare/spare-request-{job}-{request}"));
         let describe_error = |error| format!("cannot use {}: {error}", marker.display());
+        let _lock = acquire_requester_lock(&marker.with_extension("lock")).map_err(describe_error)?;
         let Some(file) = acquire_request(&marker).map_err(describe_error)? else { return Ok(()) };
         let stdin = file.try_clone().map_err(describe_error)?;
         let script = self.options.spare_command.as_ref().expect("`new` requires it");

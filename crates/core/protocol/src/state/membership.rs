@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use respare_types::event::{Event, Role};
-use respare_types::{Incarnation, Layout, NodeId, Rank};
+use respare_types::{Incarnation, LaunchId, Layout, NodeId, Rank};
 
 use super::neighbors::StripeHosts;
 use super::{JobState, Member, Phase, Slot, Stripe};
@@ -259,7 +259,9 @@ impl JobState {
     ) -> Option<Incarnation> {
         let domain_sizes = self.count_domain_members(stripe_index);
         let hosts = StripeHosts::new(self, stripe_index);
-        let spare = self.get_spares().min_by_key(|spare| {
+        let launches = self.list_assignable_launches(stripe_index);
+        let spares = self.get_spares().filter(|spare| launches.contains(&spare.launch));
+        let spare = spares.min_by_key(|spare| {
             let domain_size = spare.domain.as_deref().and_then(|domain| domain_sizes.get(domain));
             let working_stripe = self.get_working_stripe_index(spare.peer.incarnation);
             (
@@ -274,6 +276,24 @@ impl JobState {
             )
         });
         spare.map(|spare| spare.peer.incarnation)
+    }
+
+    /// Returns the launches whose spares can get a role in the stripe. The cancellation of a waiting launch
+    /// must be a tolerated failure, unless that launch can take the job over once the vacancies are filled.
+    fn list_assignable_launches(&self, stripe_index: usize) -> BTreeSet<LaunchId> {
+        let incoming_count = self.members.values().filter(|member| {
+            member.launch != self.launch && member.stripe == Some(stripe_index as u32)
+        });
+        let is_tolerated = incoming_count.count() < self.config.layout.parity_count as usize;
+        let mut launches = BTreeSet::from_iter(self.get_spares().map(|spare| spare.launch));
+        launches.retain(|&launch| {
+            let spares = self.get_spares().filter(|spare| spare.launch == launch);
+            let departing = self.members.values().filter(|member| {
+                member.launch != launch && matches!(member.role, Role::Worker | Role::Voter)
+            });
+            launch == self.launch || is_tolerated || spares.count() > departing.count()
+        });
+        launches
     }
 
     /// Returns the number of members of the stripe in each labelled failure domain.
