@@ -152,7 +152,8 @@ impl SpareProvider for SpareCommands {
         // The coordinator passes the requests of a lost node on, whether or not it had made them.
         let marker = self.output_directory.join(format!(".respare/spare-request-{job}-{request}"));
         let describe_error = |error| format!("cannot use {}: {error}", marker.display());
-        let _lock = acquire_requester_lock(&marker.with_extension("lock")).map_err(describe_error)?;
+        let _lock =
+            acquire_requester_lock(&marker.with_extension("lock")).map_err(describe_error)?;
         let Some(file) = acquire_request(&marker).map_err(describe_error)? else { return Ok(()) };
         let stdin = file.try_clone().map_err(describe_error)?;
         let script = self.options.spare_command.as_ref().expect("`new` requires it");
