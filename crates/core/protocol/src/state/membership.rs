@@ -22,10 +22,13 @@ impl JobState {
         let node = node.unwrap_or(self.counters.next_node);
         let launch = launch.unwrap_or(self.launch);
         // Any new node of this launch answers the oldest request; a fenced node that returns answers none.
+        // A reassigned request comes last, so that it is still open if it fails.
+        let requests = self.spare_requests.keys().copied();
         if node >= self.counters.next_node
             && launch == self.launch
-            && self.spare_requests.pop_first().is_some()
+            && let Some(request) = requests.min_by_key(|it| self.reassigned_requests.contains(it))
         {
+            self.spare_requests.remove(&request);
             self.counters.failed_request_count = 0;
         }
         self.counters.next_node = self.counters.next_node.max(NodeId(node.0 + 1));
