@@ -22,9 +22,12 @@ sign of life to `is_job_dead` (liveness.rs).
 
 ## Fix
 
-Open. The finder proposes: Ask the voters for their job id, as `ask_members` does. By the code,
-`complete_last_publication` also commits such a job's unconfirmed epoch; that was not run.
+A voter whose greeting has the job's tag shows that the job is alive. See [discovery-design.md](discovery-design.md).
+
+## Cost
+
+The server's nonce has 96 random bits instead of 128.
 
 ## Test
 
-Case `continue-fences-job-during-nfs-outage`, which is expected to fail.
+Case `continue-fences-job-during-nfs-outage`. The unit test `only_a_voter_that_stays_silent_or_greets_for_the_job_is_alive`.

@@ -22,9 +22,13 @@ called only afterwards.
 
 ## Fix
 
-Open. The finder proposes: Poll the job directory's finished marker while an agent has no leader. By reading, one seed
-whose host has crashed silently causes the same wait, also in `search_leader`.
+An agent of a job with a shared directory looks for the finished marker every 2 failure timeouts while it has no leader, as a
+member or after a fence. See [discovery-design.md](discovery-design.md).
+
+## Cost
+
+One read per agent and 2 failure timeouts without a leader (counted).
 
 ## Test
 
-Case `fenced-agents-wait-after-job-has-ended`, which is expected to fail.
+Case `fenced-agents-wait-after-job-has-ended`.

@@ -22,9 +22,14 @@ job has no shared file system. Nothing reports that decision.
 
 ## Fix
 
-Open. The finder proposes: If the members with one token suffice for the job, fence the others as faulty, and start as
-shared. Otherwise print at the start which hosts differ, and that files cannot be written.
+`decide_start` takes the token of a majority that has the required nodes, a quorum of the voters and enough of each stripe. A
+member with another token leaves with status 2. If the majority does not suffice, the leader warns and names the hosts. See
+[admission-design.md](admission-design.md).
+
+## Cost
+
+A host that had a role is replaced at the start.
 
 ## Test
 
-Case `host-without-mount-makes-job-unshared`, which is expected to fail.
+Case `host-without-mount-makes-job-unshared`.

@@ -21,9 +21,14 @@ silence, and a running job always sets that error (`UnfinishedJob`).
 
 ## Fix
 
-Open. The finder proposes: Give up early only if every seed and recorded voter refuses connections, or the job's locks
-are free.
+The agent gives up after 3 failure timeouts only if every seed and recorded voter has refused it or has no job. Otherwise it waits
+for the start timeout. See [discovery-design.md](discovery-design.md).
+
+## Cost
+
+If the hosts of a killed job are silent, an agent without `--continue` reports that job after 120 s instead of 6 s.
 
 ## Test
 
-Case `late-agent-exits-before-start-timeout`, which is expected to fail.
+Case `late-agent-exits-before-start-timeout`. The unit test
+`an_agent_that_must_not_bootstrap_gives_up_early_only_if_no_voter_is_silent`.

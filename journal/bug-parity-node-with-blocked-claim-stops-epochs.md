@@ -21,9 +21,14 @@ claim. The pending repair keeps `can_open_epoch` false, and `find_worker_without
 
 ## Fix
 
-Open. The finder proposes: Assign only spares that have reported their `output_token`, as `is_fit_successor` does for a
-drain.
+A parity node starts its transfers without a claim, since it needs no file system. See [admission-design.md](admission-design.md).
+
+## Cost
+
+None.
 
 ## Test
 
-Case `parity-node-with-blocked-claim-stops-epochs`, which is expected to fail.
+Case `parity-node-with-blocked-claim-stops-epochs`. Its first form blocked every change of that host. All hosts of a test share
+one kernel, so the blocked probe kept the lock of the staging directory, and the case failed for an outage of all nodes, with the
+fix too. It now blocks the claim's `open` of the lock file, from before the agent can join.

@@ -20,9 +20,13 @@ umask.
 
 ## Fix
 
-Open. The finder proposes: Adopt the launch record whenever an agent is admitted to a running job, or refuse an agent
-that differs.
+An agent with `--seeds` adopts the environment and the umask in the launch record of a job that has started. An agent that starts
+before the job, or sees no record, keeps its own. See [admission-design.md](admission-design.md).
+
+## Cost
+
+One more reading of the claims and the record at an agent's start (counted).
 
 ## Test
 
-Case `seed-spare-environment-changes-result`, which is expected to fail.
+Case `seed-spare-environment-changes-result`.

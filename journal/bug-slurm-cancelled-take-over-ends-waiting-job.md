@@ -20,9 +20,15 @@ and the workers then drop the parity that they held.
 
 ## Fix
 
-Open. The finder proposes: Keep the parity on the workers while an incoming node holds a parity slot, or give a waiting
-launch roles only once it is complete.
+A waiting launch gets at most m roles per stripe until it has enough spares to take the job over, so the workers keep their
+parity. The cancellation of a complete launch between its first epoch and the switch still ends such a job: the handover cannot
+copy the workers' pieces. See [admission-design.md](admission-design.md).
+
+## Cost
+
+A job without spares cannot survive further losses by the nodes of an incomplete launch.
 
 ## Test
 
-Case `slurm-cancelled-take-over-ends-waiting-job`, which is expected to fail.
+Case `slurm-cancelled-take-over-ends-waiting-job`. The unit test
+`a_waiting_launch_gets_more_than_m_roles_only_once_it_can_take_the_job_over`.

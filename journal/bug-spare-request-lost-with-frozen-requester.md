@@ -20,9 +20,17 @@ success.
 
 ## Fix
 
-Open. The finder proposes: Let a live requester renew the marker's time, or repeat a fenced requester's unfinished
-request after a few failure timeouts; one spare too many is already accepted.
+A requester holds a second lock, which its command does not inherit. If a lost requester keeps that for 5 s, its host is frozen or
+has crashed, and the request fails, so that another is made. A new node answers a reassigned request last.
+
+Two attempts failed. A timeout on the command's own lock would repeat the request of a command that has outlived its agent, which
+`each_lost_node_is_requested_once_across_leader_changes` forbids. With the second lock alone, the node of a later request answered
+the oldest one before that had failed.
+
+## Cost
+
+One more file per request. A requester that is fenced alive while its command runs can cause one spare too many.
 
 ## Test
 
-Case `spare-request-lost-with-frozen-requester`, which is expected to fail.
+Case `spare-request-lost-with-frozen-requester`. The unit test `a_new_node_answers_a_reassigned_request_last`.

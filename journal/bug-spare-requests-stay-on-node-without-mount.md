@@ -19,9 +19,13 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Skip members with a mount fault, and rotate after a failed request, which also covers a host
-whose scheduler client is broken.
+`choose_requester` prefers members without a fault of their mount, and takes the next one after each failure. A request whose
+requester's mount blocks passes to another member. See [admission-design.md](admission-design.md).
+
+## Cost
+
+None.
 
 ## Test
 
-Case `spare-requests-stay-on-node-without-mount`, which is expected to fail.
+Case `spare-requests-stay-on-node-without-mount`.

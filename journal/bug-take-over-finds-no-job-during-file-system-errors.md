@@ -22,9 +22,13 @@ Frequency: 4 of 4; control 0 of 1.
 
 ## Fix
 
-Open. The finder proposes: Conclude "no job" only from ENOENT or a finished marker, and retry outage errors and ENOSPC
-for the outage timeout. Related: take-over-gives-up-during-outage.
+The search for jobs passes on the errors of an outage, and `--take-over` repeats it for up to the outage timeout, also while the
+disk is full. See [discovery-design.md](discovery-design.md).
+
+## Cost
+
+A waiting take-over holds its nodes through the outage.
 
 ## Test
 
-Case `take-over-finds-no-job-during-file-system-errors`, which is expected to fail.
+Case `take-over-finds-no-job-during-file-system-errors`.

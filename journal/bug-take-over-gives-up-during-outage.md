@@ -21,9 +21,13 @@ job is alive and waits for 30 minutes.
 
 ## Fix
 
-Open. The finder proposes: Wait for as long as `has_live_agents` holds, or for the job's outage timeout. By reading,
-AgentArguments::wait_for_running_job in agent/discovery.rs makes a requested spare give up in the same way.
+`--take-over` and `--join` wait for the outage timeout while the job has live agents. See
+[discovery-design.md](discovery-design.md).
+
+## Cost
+
+A waiting take-over holds its nodes through the outage.
 
 ## Test
 
-Case `take-over-gives-up-during-outage`, which is expected to fail.
+Case `take-over-gives-up-during-outage`.

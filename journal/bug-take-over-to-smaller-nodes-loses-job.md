@@ -21,9 +21,13 @@ protocol/src/coordinator/handover.rs `is_fit_successor` and successors.rs `assig
 
 ## Fix
 
-Open. The finder proposes: require a successor's budget to hold what the departing worker needs, and otherwise end the
-second command with status 2. Drains and relocations choose successors in the same way.
+A handover that moves ranks takes only spares with the budget for a restore, or with about that of the current workers. The leader
+refuses the other nodes of a waiting launch, whose command exits with 2. See [admission-design.md](admission-design.md).
+
+## Cost
+
+None.
 
 ## Test
 
-Case `take-over-to-smaller-nodes-loses-job`, which is expected to fail.
+Case `take-over-to-smaller-nodes-loses-job`.

@@ -1,5 +1,6 @@
 //! Races that are too rare for the simulator's fixed schedules, played message by message.
 
+mod admission;
 mod deposed_leader;
 mod group;
 mod live_faults;
