@@ -149,6 +149,8 @@ impl JobState {
             }
             Entry::RequestSpare { request, requester } => {
                 self.spare_requests.entry(request).and_modify(|previous| *previous = requester);
+                self.reassigned_requests.retain(|it| self.spare_requests.contains_key(it));
+                self.reassigned_requests.insert(request);
             }
             Entry::FailSpareRequest { request, ref reason }
                 if self.spare_requests.contains_key(&request) =>

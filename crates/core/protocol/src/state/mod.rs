@@ -92,6 +92,8 @@ pub struct JobState {
     pub signals: Vec<(JobSignal, Generation)>,
     /// The requests for spares that no node has answered yet, with the nodes that make them.
     pub spare_requests: BTreeMap<u32, Incarnation>,
+    /// The requests that have passed to another node, which may yet find that no command has made them.
+    pub reassigned_requests: BTreeSet<u32>,
     /// The slots, by stripe and shard index, from which a slow node was drained. If its successor is
     /// slow too, the cause is the work, so no slot is drained twice.
     pub slow_slots: BTreeSet<(u32, u32)>,
@@ -236,6 +238,7 @@ impl JobState {
             stop_requested: false,
             signals: Vec::new(),
             spare_requests: BTreeMap::new(),
+            reassigned_requests: BTreeSet::new(),
             slow_slots: BTreeSet::new(),
             counters: Counters::default(),
             cost_history: CostHistory::default(),
