@@ -1,11 +1,14 @@
 //! Follows the program's descriptors from their opening to their closing, and moves them to other files.
 
+pub(crate) mod stdin;
+
 use core::ffi::{CStr, c_int};
 
 use libc::{O_ACCMODE, O_NONBLOCK, O_RDONLY, SEEK_CUR, SEEK_SET};
-use respare_interpose::{ByteString, Errno, PathBuffer, SavedErrno, parse_number};
+use respare_interpose::{ByteString, Errno, SavedErrno, parse_number};
 
 use crate::agent::{CallKind, Message, resolve_call};
+use crate::buffers::allocate_path;
 use crate::call_state::ForwardedCall;
 use crate::environment::has_agent;
 use crate::file_locks::{replace_locked_descriptor, transfer_listing_lock};
@@ -85,7 +88,7 @@ pub(crate) fn move_locked_listing(descriptor: c_int, path: &CStr, staged_id: Fil
 /// Call it after an open of `path` or of the path in `message` has returned `descriptor`, which can be -1.
 pub(crate) fn track_open(descriptor: c_int, message: &Message, path: &CStr) {
     identity::keep_identity(descriptor, message.get_payload().map(|_| message.identity.id));
-    if message.is_input && descriptor >= 0 {
+    if !stdin::share_position(descriptor, path) && message.is_input && descriptor >= 0 {
         // If this fails, the agent still notices a change at the next cut.
         let _ =
             move_descriptor(descriptor, message.get_path().unwrap_or(path), O_RDONLY | INPUT_FLAG);
@@ -103,7 +106,7 @@ pub(crate) fn track_duplicate(descriptor: c_int, duplicate: c_int) -> c_int {
 
 #[inline(never)]
 fn report_file_close(descriptor: c_int, is_writable: bool) {
-    let mut path = PathBuffer::new();
+    let mut path = allocate_path();
     kernel::read_descriptor_path(descriptor, &mut path);
     // The writers of working copies, and the readers of other files. A publisher moves the files
     // that it removes to temporary paths in the staging directory.
@@ -143,7 +146,7 @@ pub(crate) fn report_close(descriptor: c_int) -> bool {
 pub(crate) fn close_file(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_int {
     #[inline(never)]
     fn close_writable_file(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_int {
-        let mut path = PathBuffer::new();
+        let mut path = allocate_path();
         kernel::read_descriptor_path(descriptor, &mut path);
         let result = close();
         if result != 0 {
@@ -153,7 +156,7 @@ pub(crate) fn close_file(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_
     }
     let close = || {
         appends::record_close(descriptor);
-        close()
+        stdin::track_close(descriptor, close)
     };
     if report_close(descriptor) { close_writable_file(descriptor, close) } else { close() }
 }
