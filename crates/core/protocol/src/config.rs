@@ -110,6 +110,8 @@ pub struct NodeConfig {
     pub stop_signal: Option<i32>,
     /// If this node can request spares, the time after which a request counts as failed.
     pub spare_timeout: Option<Duration>,
+    /// Whether the ranks change files that staging does not protect, so that they wait for the exclusive lease.
+    pub needs_exclusive_lease: bool,
     /// The run time that the program loses per second of this node's data-plane CPU time.
     pub cpu_cost_factor: f64,
 }

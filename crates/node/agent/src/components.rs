@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use respare_coding::SEGMENT_BYTES;
 use respare_net::{Accepted, Dialer};
-use respare_protocol::{Input, JobState, Lease};
+use respare_protocol::{Input, JobState};
 use respare_shard::{BufferPool, MAX_FILE_DESCRIPTORS_PER_RANK, Shard};
 use respare_supervisor::{Supervisor, SupervisorConfig};
 use respare_transfer::{JobClock, TransferConfig, TransferEngine};
@@ -123,14 +123,9 @@ impl<'a> Components<'a> {
         self.early_commands.push(command);
     }
 
-    /// Call it after every poll of the node, whose clock counts from `started_at`.
-    pub fn set_lease(&mut self, lease: Lease, started_at: Instant) {
-        // Staging rejects what a fenced rank writes anywhere else, so other jobs need not wait.
-        if lease.is_exclusive || self.config.unprotected_directories.is_empty() {
-            self.lease_deadline = started_at + lease.expires_at;
-        } else {
-            self.lease_deadline = started_at;
-        }
+    /// Call it after every poll of the node.
+    pub fn set_lease(&mut self, deadline: Instant) {
+        self.lease_deadline = deadline;
         self.supervisor.iter_mut().for_each(|it| it.renew_leases(self.lease_deadline));
     }
 

@@ -196,6 +196,7 @@ pub(crate) async fn run_incarnation(
         memory_budget_bytes: config.resources.memory_budget_bytes,
         stop_signal: config.stop_signal,
         spare_timeout: config.spare_provider.as_ref().map(|provider| provider.get_timeout()),
+        needs_exclusive_lease: !config.unprotected_directories.is_empty(),
         cpu_cost_factor: compute_background_cost(
             Duration::from_secs(1),
             config.resources.cpu_share,
@@ -570,7 +571,7 @@ impl EventLoop<'_> {
         let actions = self.node.poll_actions(self.started_at.elapsed());
         self.observe_state();
         self.observe_signal_obstacles();
-        self.components.set_lease(self.node.get_lease(), self.started_at);
+        self.components.set_lease(self.started_at + self.node.get_rank_deadline());
         self.components.set_cut_off(self.node.is_cut_off());
         for action in actions {
             match action {

@@ -12,7 +12,7 @@ use respare_types::Incarnation;
 use respare_types::event::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::{JobConfig, JobState};
+use crate::{JobConfig, JobState, NodeConfig};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lease {
@@ -23,11 +23,53 @@ pub struct Lease {
     pub is_exclusive: bool,
 }
 
-impl Lease {
+/// In failure timeouts: how long grants can arrive too late until the link to the leader counts as broken.
+const STARVATION_FACTOR: u32 = 2;
+
+/// A member's part.
+#[derive(Default)]
+pub(super) struct HeldLease {
+    pub lease: Lease,
+    /// The arrivals of the first and the last extension, in a series without a gap of the failure timeout.
+    extended_at: (Duration, Duration),
+    /// The last arrival of an extension that has left the ranks time to run, or the start of that series.
+    usable_at: Duration,
+}
+
+impl HeldLease {
     /// Every grant is valid by itself, so their order and their leader do not matter.
-    pub(super) fn extend_with(&mut self, grant: Self) {
-        self.expires_at = self.expires_at.max(grant.expires_at);
-        self.is_exclusive |= grant.is_exclusive;
+    pub fn add_grant(&mut self, config: &JobConfig, grant: Lease, now: Duration) {
+        self.lease.is_exclusive |= grant.is_exclusive;
+        if grant.expires_at <= self.lease.expires_at {
+            return;
+        }
+        self.lease.expires_at = grant.expires_at;
+        let is_first = now - self.extended_at.1 >= config.failure_timeout;
+        self.extended_at = (if is_first { now } else { self.extended_at.0 }, now);
+        if is_first || grant.expires_at >= now + config.failure_timeout / 8 {
+            self.usable_at = now;
+        }
+    }
+
+    /// Staging rejects what a fenced rank writes, so most jobs need no exclusive lease. Their ranks also run
+    /// while extensions keep arriving, however late. Those that have waited through a pause do not count.
+    pub fn get_deadline(&self, config: &NodeConfig) -> Duration {
+        let (timeout, (first, last)) = (config.job.failure_timeout, self.extended_at);
+        match config.needs_exclusive_lease {
+            true if !self.lease.is_exclusive => Duration::ZERO,
+            false if last - first >= timeout / 8 => {
+                self.lease.expires_at.max(last + timeout * 3 / 4)
+            }
+            _ => self.lease.expires_at,
+        }
+    }
+
+    /// Returns whether the leader's answers keep arriving too late for the ranks to run.
+    pub fn is_starved(&self, config: &NodeConfig, now: Duration) -> bool {
+        let (timeout, last) = (config.job.failure_timeout, self.extended_at.1);
+        config.needs_exclusive_lease
+            && now - last < timeout
+            && last - self.usable_at >= STARVATION_FACTOR * timeout
     }
 }
 

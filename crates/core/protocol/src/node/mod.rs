@@ -326,11 +326,20 @@ impl<S: Clone> Node<S> {
         self.get_membership().is_some_and(|member| member.is_cut_off(config.peer, clock.now))
     }
 
-    /// Returns the lease of this node's ranks.
+    /// Returns the lease that the leaders have granted to this node.
     pub fn get_lease(&self) -> Lease {
+        self.get_held_lease().map(|held| held.lease).unwrap_or_default()
+    }
+
+    /// Returns the time until which this node's ranks may act.
+    pub fn get_rank_deadline(&self) -> Duration {
+        self.get_held_lease().map_or(Duration::ZERO, |held| held.get_deadline(&self.context.config))
+    }
+
+    fn get_held_lease(&self) -> Option<&lease::HeldLease> {
         let own = self.context.get_incarnation();
         let member = self.get_membership().filter(|it| it.get_state().members.contains_key(&own));
-        member.map(|member| member.lease).unwrap_or_default()
+        member.map(|member| &member.lease)
     }
 
     /// On the leader, returns what the current start or recovery waits for. It reads all reports.

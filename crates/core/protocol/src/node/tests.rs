@@ -74,6 +74,7 @@ fn create_config() -> NodeConfig {
         memory_budget_bytes: u64::MAX,
         stop_signal: None,
         spare_timeout: None,
+        needs_exclusive_lease: false,
         cpu_cost_factor: 0.0,
     }
 }

@@ -110,6 +110,7 @@ impl Simulation<'_> {
             memory_budget_bytes: u64::MAX,
             stop_signal: None,
             spare_timeout: scenario.has_spare_command.then_some(scenario.get_spare_timeout()),
+            needs_exclusive_lease: false,
             cpu_cost_factor: 0.1,
         });
         config.peer = peer;

@@ -10,6 +10,7 @@ use respare_types::event::{Event, Outcome, Role};
 use respare_types::{Epoch, Incarnation, Peer};
 
 use super::leadership::{Leadership, create_announcement};
+use super::lease::HeldLease;
 use super::links::LinkMonitor;
 use super::participant::Participant;
 use super::ports::PortHistory;
@@ -17,7 +18,7 @@ use super::recovered_faults::RecoveryTracker;
 use super::replica::Replica;
 use super::services::Services;
 use super::voter::Voter;
-use super::{Action, Context, Input, Lease, PeriodicTimer, Request, Termination};
+use super::{Action, Context, Input, PeriodicTimer, Request, Termination};
 use crate::JobState;
 use crate::consensus::Consensus;
 use crate::coordinator::{Coordinator, ReceivedReport};
@@ -31,7 +32,7 @@ pub(super) struct Membership<S> {
     prober: Prober,
     leader: Option<Leader>,
     leader_heard_at: Duration,
-    pub(super) lease: Lease,
+    pub(super) lease: HeldLease,
     /// When a member last answered with a newer state than this node's.
     outdated_at: Option<Duration>,
     pub(super) participant: Participant<S>,
@@ -61,7 +62,7 @@ impl<S: Clone> Membership<S> {
             replica: Replica::new(state, own),
             leader,
             leader_heard_at: context.clock.now,
-            lease: Lease::default(),
+            lease: HeldLease::default(),
             outdated_at: None,
             participant: Participant::default(),
             links: LinkMonitor::default(),
@@ -290,7 +291,10 @@ impl<S: Clone> Membership<S> {
                     }
                 }
             }
-            MemberMessage::Update(update) => self.handle_update(sender, update, now),
+            MemberMessage::Update(update) => {
+                self.lease.add_grant(&context.config.job, update.lease, context.clock.real_now);
+                self.handle_update(sender, update, now)
+            }
             MemberMessage::Ping | MemberMessage::LargePing(_) => {
                 // The voters may leave before they have elected a leader that would tell the sender.
                 if let Phase::Ended(outcome) = &self.replica.state.phase
@@ -347,7 +351,6 @@ impl<S: Clone> Membership<S> {
     fn handle_update(&mut self, sender: Peer, update: Update, now: Duration) {
         let leader = Leader { term: update.term, peer: sender };
         self.follow_leader(leader);
-        self.lease.extend_with(update.lease);
         update.state.into_iter().for_each(|state| self.replica.install_state(state));
         if self.leader == Some(leader) {
             (self.leader_heard_at, self.queries) = (now, update.queries);
@@ -414,7 +417,8 @@ impl<S: Clone> Membership<S> {
         let Some(Leadership { coordinator, leases, .. }) = &mut voter.leadership else { return };
         let (own, real_now) = (context.get_incarnation(), context.clock.real_now);
         leases.record_report(own, real_now, real_now);
-        self.lease.extend_with(leases.grant_lease(&self.replica.state.config, own, real_now));
+        let config = &context.config.job;
+        self.lease.add_grant(config, leases.grant_lease(config, own, real_now), real_now);
         self.leader = Some(Leader { term: coordinator.term, peer: context.config.peer });
         (self.leader_heard_at, self.queries) = (context.clock.now, coordinator.queries);
         if let Some(member) =

@@ -43,6 +43,10 @@ impl<S: Clone> Membership<S> {
         let stall = self.participant.get_stall(state, now);
         let mut unreachable = self.links.find_unreachable(state, own, stall, &mut self.prober, now);
         unreachable.extend(self.participant.list_damaging_peers(state));
+        if self.lease.is_starved(&context.config, context.clock.real_now) {
+            let leader = self.leader.map(|leader| leader.peer.incarnation);
+            unreachable.extend(leader.filter(|&it| it != own && state.members.contains_key(&it)));
+        }
         let get_drained = |request: &Request| match *request {
             Request::Drain(node) => Some(node),
             _ => None,

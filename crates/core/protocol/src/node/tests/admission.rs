@@ -28,7 +28,7 @@ fn a_waiting_launch_gets_more_than_m_roles_only_once_it_can_take_the_job_over() 
         state.apply_entry(&Entry::Admit(vec![candidate]));
     };
     (5..8).for_each(|index| admit_node(&mut state, index));
-    for index in 0..3 {
+    for index in [3, 4, 0] {
         let incarnation = state.stripes[0].slots[index].holder.unwrap();
         let removals = vec![Removal { incarnation, reason: FenceReason::Exited }];
         state.apply_entry(&Entry::Fence { removals, silent_spares: Vec::new() });
@@ -66,5 +66,19 @@ fn an_agent_that_must_not_bootstrap_gives_up_early_only_if_no_voter_is_silent() 
         let mut times = (0..3000).map(|index| TIMEOUT * index / 20);
         let exit_time = times.find(|&time| find_termination(node.poll_actions(time)).is_some());
         assert_eq!(exit_time, Some(TIMEOUT * if is_refused { 3 } else { 100 }));
+    }
+}
+
+#[test]
+fn late_grants_let_the_ranks_run_or_count_as_a_broken_link() {
+    for needs_exclusive_lease in [false, true] {
+        let config = NodeConfig { needs_exclusive_lease, ..create_config() };
+        let mut held = lease::HeldLease::default();
+        for index in 0..12 {
+            let now = TIMEOUT * (40 + index) / 4;
+            held.add_grant(&config.job, Lease { expires_at: now, is_exclusive: true }, now);
+            assert_eq!(held.get_deadline(&config) > now, !needs_exclusive_lease && index > 0);
+            assert_eq!(held.is_starved(&config, now), needs_exclusive_lease && index >= 8);
+        }
     }
 }
