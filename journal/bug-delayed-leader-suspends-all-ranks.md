@@ -25,10 +25,17 @@ while the lease has expired, so no stall is reported and no link is probed.
 
 ## Fix
 
-Open. The finder proposes: give a lease that stays expired a consequence: a leader whose confirmed time lags by more
-than about T / 4 hands over or is fenced, and a worker whose grants arrive expired reports that (`hears_leader =
-false`). Or do not subtract `unconfirmed_time` in a job without unprotected directories.
+In a job without unprotected directories, the ranks also run for 0.75 failure timeouts from the arrival of each extension, once
+extensions have been arriving steadily. A single one that has waited through a pause does not count. A job with such directories
+needs the exact deadline. There a node reports a broken link to the leader after 2 failure timeouts of late grants, so the end
+with the most such links is fenced. See [rank-lease.md](rank-lease.md#acknowledged-leases).
+
+## Cost
+
+Without unprotected directories, a lease can end up to one round trip later. With them, a round trip above about 0.4 failure
+timeouts costs a node, and a shorter one above about 0.3 slows the ranks down (counted).
 
 ## Test
 
-Case `delayed-leader-suspends-all-ranks`, which is expected to fail.
+Case `delayed-leader-suspends-all-ranks`. With an `--unprotected-directory` added by hand, it passed after one fence. The unit
+test `late_grants_let_the_ranks_run_or_count_as_a_broken_link` covers both kinds of job.
