@@ -20,13 +20,15 @@ the child and is refused, and `choose_remedy` does nothing while `has_stuck_rank
 
 ## Fix
 
-A rank that has a child ignores a forced cut, and serves it for up to 1 s when it next reaps one, as `system` and `pclose` do.
-So the commands can have any length, and need no gap.
+A rank that has a child ignores a forced cut for 0.8 s, and then refuses it as before. In both cases it serves a late cut for up
+to 1 s when it next reaps a child, as `system` and `pclose` do. So the commands can have any length, and need no gap.
+
+The first attempt ignored the cut for as long as the child lived. `refusals_of_forced_cuts_do_not_end_the_job` failed, since no
+warning named the child any more.
 
 ## Cost
 
-A pause of up to 1 s per attempt, if another rank is outside MPI too. A rank whose child never ends and that makes no MPI call
-now gets the general warning of a late cut, which does not name the child.
+A pause of up to 1 s per attempt, if another rank is outside MPI too.
 
 ## Test
 

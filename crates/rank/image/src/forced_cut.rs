@@ -7,7 +7,8 @@ use std::arch::asm;
 use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU8};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU8, AtomicU64};
+use std::time::Duration;
 
 use respare_image_abi::signal_action::{SUSPENSION_SIGNAL, replace_signal_mask};
 use respare_image_abi::system_call::{get_process_id, get_thread_id, invoke};
@@ -20,10 +21,14 @@ use crate::suspension::{CriticalSection, adopt_signal_frame, install_handler};
 use crate::thread_storage::get_thread_storage;
 use crate::{interpose, staging};
 
+/// Less than the supervisor's first attempt to force a cut.
+const MAX_DEFERRAL: Duration = Duration::from_millis(800);
+
 /// glibc's `__libc_single_threaded`, until [`refresh_handler`] has seen it cleared.
 static SINGLE_THREADED_FLAG: AtomicPtr<AtomicU8> = AtomicPtr::new(null_mut());
-/// The thread that has ignored a forced cut for a child process, or 0.
+/// The thread that a forced cut has met with a child process, or 0, and since when.
 static DEFERRING_THREAD_ID: AtomicI32 = AtomicI32::new(0);
+static DEFERRED_AT_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
 /// Whether its next signal is that of [`resume_deferred_cut`].
 static IS_DEFERRED_CUT_DUE: AtomicBool = AtomicBool::new(false);
 
@@ -109,6 +114,20 @@ fn has_command() -> bool {
     result == 0 && crate::process::get_inherited_child_ids().is_empty()
 }
 
+/// Returns whether the cut should wait for the end of a command. After [`MAX_DEFERRAL`] it no longer does, so that
+/// its refusal names the child.
+fn defer_cut() -> bool {
+    if !has_command() {
+        DEFERRING_THREAD_ID.store(0, Relaxed);
+        return false;
+    }
+    let now = interpose::read_host_time().duration_since(Duration::ZERO.into());
+    if DEFERRING_THREAD_ID.swap(get_thread_id(), Relaxed) == 0 {
+        DEFERRED_AT_NANOSECONDS.store(now.as_nanos() as u64, Relaxed);
+    }
+    now.abs_diff(Duration::from_nanos(DEFERRED_AT_NANOSECONDS.load(Relaxed))) < MAX_DEFERRAL
+}
+
 /// Follows the end of a child. In a loop over commands, no signal of the supervisor may fall between two.
 pub(crate) fn resume_deferred_cut() {
     let thread_id = DEFERRING_THREAD_ID.swap(0, Relaxed);
@@ -135,9 +154,8 @@ pub(crate) fn serve_forced_cut(context: *mut c_void) {
     let Some(layer) = find_mpi_layer() else { return };
     let (saved_errno, restore_count) = (errno::errno(), interpose::get_restore_count());
     let is_deferred = IS_DEFERRED_CUT_DUE.swap(false, Relaxed);
-    if is_cut_requested() && has_command() {
-        DEFERRING_THREAD_ID.store(get_thread_id(), Relaxed);
-    } else if is_cut_requested()
+    if is_cut_requested()
+        && !defer_cut()
         && !get_control_block().is_waiting()
         && !staging::is_in_call()
         && !interpose::is_in_locale_call()
