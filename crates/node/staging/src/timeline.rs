@@ -177,6 +177,10 @@ impl Timeline {
             let is_abstention = self.rounds.start_round();
             if round == Round::Reset {
                 self.saved_progress.check_repetition(&self.workspace, clients)?;
+                if let Some(record) = &self.record {
+                    let paths = &self.saved_progress.step_paths;
+                    self.step_files.create_placeholders(paths, record, &self.workspace)?;
+                }
                 self.workspace.record_changed_directories();
                 self.record.iter().try_for_each(|it| self.workspace.copy_moved_files(it))?;
             }
@@ -248,9 +252,9 @@ impl Timeline {
         if self.resumed_epoch.is_some() {
             self.workspace.check_moved_files()?;
         }
-        self.workspace.mark_held_orphans(&Vec::from_iter(
-            clients.values().flat_map(Client::iterate_process_ids),
-        ))?;
+        let process_ids = Vec::from_iter(clients.values().flat_map(Client::iterate_process_ids));
+        self.workspace.check_removed_links(&process_ids)?;
+        self.workspace.mark_held_orphans(&process_ids)?;
         let written = usages.iter().filter(|(_, usage)| usage.access != Access::Read);
         self.open_accesses = written.map(|(name, usage)| (name.clone(), usage.access)).collect();
         for (name, &access) in &self.workspace.accesses {
@@ -376,6 +380,7 @@ impl Timeline {
         record.step_files.clone_from(&self.step_files.labels);
         record.held_names = Vec::from_iter(self.sealer.held_names.iter().cloned());
         record.generation = self.generation;
+        self.saved_progress.step_paths = self.step_files.list_paths();
         record.saved_progress = self.saved_progress.encode_update(&self.workspace, clients)?;
         let preceding_bytes = record.ranks.iter().map(|state| state.stdout_length).sum();
         let changes = std::mem::take(&mut self.changes);

@@ -1,5 +1,7 @@
 //! Follows the program's descriptors from their opening to their closing, and moves them to other files.
 
+pub(crate) mod stdin;
+
 use core::ffi::{CStr, c_int};
 
 use libc::{O_ACCMODE, O_NONBLOCK, O_RDONLY, SEEK_CUR, SEEK_SET};
@@ -9,7 +11,7 @@ use crate::agent::{CallKind, Message, resolve_call};
 use crate::buffers::allocate_path;
 use crate::call_state::ForwardedCall;
 use crate::environment::has_agent;
-use crate::file_locks::replace_locked_descriptor;
+use crate::file_locks::{replace_locked_descriptor, transfer_listing_lock};
 use crate::identity::{self, FileId};
 use crate::kernel::{self, OwnedDescriptor, check_result};
 use crate::locations::is_staging_path;
@@ -64,10 +66,29 @@ pub(crate) fn move_readers(
     })
 }
 
+/// Moves the listing `descriptor`, which is at its start, to the private view `path`. Its duplicates move too,
+/// so that they still share one lock.
+pub(crate) fn move_locked_listing(descriptor: c_int, path: &CStr, staged_id: FileId) -> Result<()> {
+    let copy = OwnedDescriptor::open_path(path, O_RDONLY)?;
+    let read_id = |number| kernel::read_status(number).map(|it| (it.st_dev, it.st_ino)).ok();
+    let move_to_copy = |number| {
+        replace_locked_descriptor(number, copy.get_number())
+            .map(|()| identity::keep_identity(number, Some(staged_id)))
+    };
+    transfer_listing_lock(descriptor, copy.get_number())?;
+    let (id, mut result) = (read_id(descriptor), Ok(()));
+    visit_descriptors(|other| {
+        if other != descriptor && read_id(other) == id && is_duplicate(descriptor, other) {
+            result = result.and(move_to_copy(other));
+        }
+    });
+    move_to_copy(descriptor).and(result)
+}
+
 /// Call it after an open of `path` or of the path in `message` has returned `descriptor`, which can be -1.
 pub(crate) fn track_open(descriptor: c_int, message: &Message, path: &CStr) {
     identity::keep_identity(descriptor, message.get_payload().map(|_| message.identity.id));
-    if message.is_input && descriptor >= 0 {
+    if !stdin::share_position(descriptor, path) && message.is_input && descriptor >= 0 {
         // If this fails, the agent still notices a change at the next cut.
         let _ =
             move_descriptor(descriptor, message.get_path().unwrap_or(path), O_RDONLY | INPUT_FLAG);
@@ -135,7 +156,7 @@ pub(crate) fn close_file(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_
     }
     let close = || {
         appends::record_close(descriptor);
-        close()
+        stdin::track_close(descriptor, close)
     };
     if report_close(descriptor) { close_writable_file(descriptor, close) } else { close() }
 }

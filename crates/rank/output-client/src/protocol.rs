@@ -114,6 +114,8 @@ pub enum Operation {
     /// The tree manager of a rank with regions has answered a cut. Answered with a text that completes
     /// "rank N ..." if its files forbid the image, or else with [`Reply::Done`].
     ReportTreeCut { has_image: bool },
+    /// Answered with an encoded `WriterChange` of the rank's restart writer, or else with [`Reply::Done`].
+    TakeWriterChange,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -128,6 +130,8 @@ pub enum LockCall {
     ResolveConflict(Lock),
     /// [`Self::Extend`] after a call that waits for its lock.
     ExtendBlocking,
+    /// [`Self::Extend`] for a private view, which is about to replace the locked listing with this descriptor.
+    Transfer(u32),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
