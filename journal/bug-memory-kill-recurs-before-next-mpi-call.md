@@ -22,9 +22,13 @@ ranks run on after their restore, and are cut only at a later MPI call, about tw
 
 ## Fix
 
-Open. The finder proposes: With `hold_first_call`, keep a restored image inside its cut until the epoch is requested,
-and take the new snapshot there.
+A restored rank that finds its first call held stays in the MPI call of its cut. It waits there for the next request, and takes
+that cut before the program continues. Each of the two waits ends after 30 s.
+
+## Cost
+
+None without an OOM kill. The other threads of a rank are not held.
 
 ## Test
 
-Case `memory-kill-recurs-before-next-mpi-call`, which is expected to fail.
+The case `memory-kill-recurs-before-next-mpi-call`.

@@ -148,9 +148,12 @@ pub(crate) fn close_file(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_
     fn close_writable_file(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_int {
         let mut path = allocate_path();
         kernel::read_descriptor_path(descriptor, &mut path);
+        let errno = SavedErrno::save();
+        let inode = kernel::read_status(descriptor).ok().map(|status| status.st_ino);
+        drop(errno);
         let result = close();
         if result != 0 {
-            failures::check_failed_path(path.as_c_str(), Errno::get_last());
+            failures::check_failed_close(path.as_c_str(), inode, Errno::get_last());
         }
         result
     }

@@ -46,10 +46,15 @@ fn with_descriptor_path(descriptor: c_int, report: impl FnOnce(&CStr)) {
     report(path.as_c_str());
 }
 
-/// Call it if a change of `path` has failed, for which no descriptor is open.
-pub(crate) fn check_failed_path(path: &CStr, error: Errno) {
+/// Call it if a close has failed. The file had `path`, and `inode` unless it was stale already.
+pub(crate) fn check_failed_close(path: &CStr, inode: Option<u64>, error: Errno) {
     let _errno = SavedErrno::save();
-    if is_outage_error(error) {
+    // No other host has removed a file that still has its name.
+    let has_name =
+        || kernel::read_path_status(path).is_ok_and(|status| Some(status.st_ino) == inode);
+    if error.0 == ESTALE && is_staging_path(path.to_bytes()) && has_name() {
+        report_path(CallKind::ReportFailedWrite, error.0, path);
+    } else if is_outage_error(error) {
         report_failed_write(-1, path, error);
     }
 }

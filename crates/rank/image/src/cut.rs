@@ -204,16 +204,26 @@ pub fn is_cut_requested() -> bool {
 }
 
 /// Answers the request for a cut, once MPI is quiescent on all ranks. The cut treats this rank's last
-/// `uncounted_step_count` collectives of all ranks as not begun.
-pub fn take_requested_cut(uncounted_step_count: u64) {
+/// `uncounted_step_count` collectives of all ranks as not begun. Returns `true` in a restored process
+/// that should take another cut before it continues, as after an OOM kill; see [`is_next_cut_awaited`].
+pub fn take_requested_cut(uncounted_step_count: u64) -> bool {
     get_control_block().set_cut_requested(false);
     // Steps also grow in a program without collectives.
     let step = (WORLD_COLLECTIVE_COUNT.load(Relaxed) - uncounted_step_count)
         .max(MIN_CUT_STEP.load(Relaxed));
     MIN_CUT_STEP.store(step + 1, Relaxed);
-    if take_cut(step, interpose::read_host_time()) {
-        announce_computing();
+    if !take_cut(step, interpose::read_host_time()) {
+        return false;
     }
+    // Afterwards, any epoch can set the limit.
+    let is_held = get_control_block().is_first_call_held();
+    announce_computing();
+    is_held
+}
+
+/// Returns whether the agent holds the rank for an epoch whose cut it has not requested yet.
+pub fn is_next_cut_awaited() -> bool {
+    get_control_block().is_first_call_held() && !is_cut_requested()
 }
 
 /// Answers the request for a cut without one. `reason` completes "rank N ...".

@@ -38,8 +38,8 @@ mod wait_state;
 
 pub use cut::{
     MpiLayer, announce_mpi_ready, call_lower_in_step, check_first_call_timeout,
-    decline_requested_cut, enter_world_collective, is_cut_requested, record_operation,
-    report_waiting, take_requested_cut,
+    decline_requested_cut, enter_world_collective, is_cut_requested, is_next_cut_awaited,
+    record_operation, report_waiting, take_requested_cut,
 };
 pub use forced_cut::get_late_cut_state;
 pub use interpose::read_host_time;

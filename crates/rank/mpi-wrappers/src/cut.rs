@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use respare_image::{
-    MpiLayer, decline_requested_cut, get_late_cut_state, is_cut_requested, take_requested_cut,
+    MpiLayer, decline_requested_cut, get_late_cut_state, is_cut_requested, is_next_cut_awaited,
+    take_requested_cut,
 };
 use respare_rank_ipc::LateCutState;
 
@@ -27,6 +28,8 @@ const MIN_REAPED_SEND_COUNT: usize = 64;
 const FORCED_CUT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The duration of the supervisor's attempt, which a rank has missed for a command.
 const DEFERRED_CUT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A restored rank that the agent holds waits this long for the request of a cut, and then for the other ranks.
+const REPEATED_CUT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A further kind of object that takes part in cuts. Its collectives are counted by
 /// `collective::run_collective`, so none is under way at a cut.
@@ -205,18 +208,17 @@ fn take_part_in_cut(
     let (mut backoff, is_held) = (Backoff::default(), &get_late_cut_state().is_held);
     // Another thread can be held before its collective.
     let was_held = is_held.load(Relaxed);
-    let deadline = (!min_duration.is_zero()).then(|| clock::read_clock() + min_duration);
+    let mut is_repeating_cut = false;
+    let mut deadline = (!min_duration.is_zero()).then(|| clock::read_clock() + min_duration);
     let must_hold = loop {
         let action = advance_negotiation(state, is_at_collective);
         pending_collective::suspend_uncounted_calls(state);
+        let must_wait = deadline.is_some_and(|deadline| clock::read_clock() < deadline)
+            && is_cut_requested()
+            && !state.negotiator.sequences.is_behind();
         match action {
-            Action::Continue
-                if deadline.is_some_and(|deadline| clock::read_clock() < deadline)
-                    && is_cut_requested()
-                    && !state.negotiator.sequences.is_behind() =>
-            {
-                backoff.spin()
-            }
+            Action::Continue if must_wait => backoff.spin(),
+            Action::Hold if must_wait && is_repeating_cut => backoff.spin(),
             Action::Continue => break false,
             Action::Hold => break true,
             Action::Freeze => {
@@ -224,11 +226,16 @@ fn take_part_in_cut(
                 backoff.spin();
             }
             Action::Finish(Decision::Cut(plan)) => {
-                match prepare_cut(state, plan) {
-                    Ok(()) => take_requested_cut(crate::replay::count_uncounted_steps(state)),
-                    Err(obstacle) => decline_requested_cut(obstacle),
+                if let Err(obstacle) = prepare_cut(state, plan) {
+                    decline_requested_cut(obstacle);
+                    break false;
                 }
-                break false;
+                is_repeating_cut = take_requested_cut(crate::replay::count_uncounted_steps(state))
+                    && wait_for_cut_request(state);
+                if !is_repeating_cut {
+                    break false;
+                }
+                deadline = Some(clock::read_clock() + REPEATED_CUT_TIMEOUT);
             }
             Action::Finish(Decision::Decline(obstacle)) => {
                 decline_requested_cut(describe_obstacle(obstacle));
@@ -241,6 +248,16 @@ fn take_part_in_cut(
     get_late_cut_state().is_held.store(is_held, Relaxed);
     pending_collective::activate_offered_calls(state);
     must_hold
+}
+
+/// Returns whether the agent, which holds this restored rank, has requested a cut in time.
+fn wait_for_cut_request(state: &State) -> bool {
+    let (deadline, mut backoff) = (clock::read_clock() + REPEATED_CUT_TIMEOUT, Backoff::default());
+    while is_next_cut_awaited() && clock::read_clock() < deadline {
+        state.control.make_progress();
+        backoff.spin();
+    }
+    is_cut_requested()
 }
 
 /// Fails on all ranks or on none, before it has changed anything.

@@ -78,6 +78,11 @@ impl ControlBlock {
         self.next_call.load(SeqCst)
     }
 
+    /// Returns whether the limit stops even the first call.
+    pub fn is_first_call_held(&self) -> bool {
+        self.limit.load(SeqCst) == 0
+    }
+
     pub fn set_limit(&self, limit: u64) {
         self.limit.store(limit, SeqCst);
     }

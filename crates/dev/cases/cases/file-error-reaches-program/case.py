@@ -14,14 +14,20 @@ echo first > new; echo second >> new; echo more >> history; echo other > replace
 [ -e input ] && echo input >> found; [ -e new ] && echo new >> found; [ -e absent ] && echo absent >> found
 mkdir directory; ln -s ../new directory/link; cp input directory/copy; mv new moved; chmod 600 moved
 ln moved linked; truncate -s 3 shortened; rm removed; mv old renamed; rmdir empty
-ls . directory renamed > listing; true
+ls . directory renamed > listing
+sed -i s/e/E/ history; flock lock touch -d 2001-01-01 stamp; stat -c '%n %Y %h' stamp > times; ln -f input second
+mkdir -p deep/er; cp -a renamed deep/er/; mv directory deep/
+(cd deep/directory; echo x > inner; mv ../directory ../other; echo y > after; ls > ../../inside)
+find deep -type f -name 'e*' > matches; dd if=input of=replaced bs=1 seek=2 conv=notrunc 2> /dev/null
+readlink deep/other/link > target; rm -r renamed; mkdir renamed; ls renamed >> target; true
 """
 # Their errors reach a program in any case.
 EXEMPT_OPERATIONS = {"read", "readdir", "release"}
 ERROR_NUMBERS = {"EIO": 5, "ESTALE": 116, "EDQUOT": 122, "EMFILE": 24}
 ALLOCATING_OPERATIONS = {"create", "write", "mkdir", "symlink"}
-PROGRAM_THREADS = {"sh", "mkdir", "ln", "cp", "mv", "chmod", "truncate", "rm", "rmdir", "ls"}
-AGENT_THREAD = "output"
+PROGRAM_THREADS = {"sh", "mkdir", "ln", "cp", "mv", "chmod", "truncate", "rm", "rmdir", "ls", "sed", "flock", "touch", "stat", "find", "dd", "readlink"}
+# An error of the other threads, which also prepare the job, can refuse its start.
+AGENT_THREADS = {"output", "publisher", "file-locks"}
 # A sample of the trace would change with each build.
 FIXED_FAULTS = [
     {"FAULT_PATTERN": pattern, "FAULT_ERRNO": str(ERROR_NUMBERS[error]), "DEFER_WRITE_ERRORS": "1"}
@@ -75,11 +81,11 @@ def list_faults(operations, generator):
     """Returns the variables for up to 3 faults of each operation on each path. Names with random digits count as one path."""
     counts = collections.Counter()
     for thread, operation, path in (line.split(" ", 2) for line in operations):
-        if operation not in EXEMPT_OPERATIONS and (thread in PROGRAM_THREADS or thread == AGENT_THREAD):
+        if operation not in EXEMPT_OPERATIONS and (thread in PROGRAM_THREADS or thread in AGENT_THREADS):
             counts[thread, operation, re.sub("[0-9a-f]{8,}", "[0-9a-f]+", path)] += 1
     for (thread, operation, path), count in sorted(counts.items()):
         for error, number in ERROR_NUMBERS.items():
-            if error == "EDQUOT" and operation not in ALLOCATING_OPERATIONS or error == "EMFILE" and (thread != AGENT_THREAD or operation != "open"):
+            if error == "EDQUOT" and operation not in ALLOCATING_OPERATIONS or error == "EMFILE" and (thread not in AGENT_THREADS or operation != "open"):
                 continue
             for index in generator.sample(range(count), min(count, 3)):
                 variables = {"FAULT_PATTERN": f"^{thread} {operation} {path}$", "FAULT_INDEX": str(index), "FAULT_ERRNO": str(number)}

@@ -42,7 +42,6 @@ impl Worker {
 
     /// Asks every rank for a cut at any MPI call. They agree on one among themselves.
     pub(super) fn request_cuts(&mut self) {
-        self.set_all_limits(NO_LIMIT);
         let open = self.get_open_epoch();
         open.is_requested = true;
         open.ranks.iter_mut().for_each(|cut| cut.progress = CutProgress::Preparing);
@@ -56,6 +55,8 @@ impl Worker {
             control.late_cut.requested_at_nanoseconds.store(now, Relaxed);
             control.set_cut_requested(true);
         });
+        // A restored rank that waits for the request must see it first.
+        self.set_all_limits(NO_LIMIT);
         let epoch = self.get_open_epoch().epoch;
         self.late_cuts.record_request(epoch, self.get_run_time());
     }
