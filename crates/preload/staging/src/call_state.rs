@@ -126,9 +126,11 @@ pub(crate) fn call_with_cleanup<S, T>(state: S, call: impl FnOnce(&mut S) -> T) 
     }
     let (mut state, mut call, mut result) = (state, Some(call), None);
     let pointer = &raw mut state;
-    // SAFETY: only the closure uses the state until the call below returns.
-    let mut closure: &mut dyn FnMut() =
-        &mut || result = call.take().map(|call| call(unsafe { &mut *pointer }));
+    let mut closure: &mut dyn FnMut() = &mut || {
+        // SAFETY: only the closure uses the state until the call below returns.
+        let state = unsafe { &mut *pointer };
+        result = call.take().map(|call| call(state));
+    };
     // SAFETY: each function gets the context that it expects.
     unsafe {
         call_with_cleanup_handler(
