@@ -112,7 +112,7 @@ pub struct GenerationPlan {
     pub workers: Vec<Peer>,
     /// `None` starts from the beginning.
     pub resume: Option<ResumePoint>,
-    /// The time since the cut of `resume`, as far as this node has seen it.
+    /// The time since the cut of `resume`. It is at least a checkpoint interval if this node has joined later.
     pub undone_time: Duration,
     /// Whether ranks wait in checkpoint call 0 until `TakeSnapshot` or `DiscardSnapshot`.
     pub hold_first_call: bool,
@@ -220,7 +220,8 @@ pub enum RankEvent<S> {
     /// or a thread panicked. Another node replaces it and its agent exits with status 2. If its
     /// stripe cannot lose it, the job ends with status 2 and this reason. Valid in any role.
     NodeFault(String),
-    /// The state does not fit this node. The next `SnapshotReady` ends that.
+    /// The state does not fit this node. The next `SnapshotReady` ends that, or after a commit the
+    /// end of the copy.
     MemoryExceeded(MemoryShortage),
     /// Another job waits until this one has published its files.
     EpochRequested,

@@ -1,6 +1,6 @@
 //! Tells a job that runs from one that was killed, so that the next job can use its directory.
 //!
-//! Every agent locks a random byte of `.respare/lock-JOB`, which the kernel releases when it dies. A
+//! Every agent locks its own byte of `.respare/lock-JOB`, which the kernel releases when it dies. A
 //! network file system may keep locks local to each host, so there the agents also touch that file.
 //! Its length is the number of nodes that the job was started with.
 
@@ -44,12 +44,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Shows that a job has a live agent, until it is dropped.
 pub struct JobLock {
-    _file: Arc<File>,
+    /// `None` if the file system has no locks.
+    file: Option<Arc<File>>,
     /// The heartbeat thread ends with it.
     _sender: mpsc::Sender<()>,
 }
 
-fn get_lock_path(path: &Path, job_id: JobId) -> PathBuf {
+pub(crate) fn get_lock_path(path: &Path, job_id: JobId) -> PathBuf {
     OutputDirectory::new(path, job_id).get_hidden_path(format!("lock-{job_id}"))
 }
 
@@ -72,6 +73,11 @@ fn run_lock_command(
         0 => Ok(lock),
         _ => Err(io::Error::last_os_error()),
     }
+}
+
+fn get_key_range(key: u64) -> Range<i64> {
+    let offset = (key % LOCK_RANGE.end as u64) as i64;
+    offset..offset + 1
 }
 
 fn find_lock(file: &File, range: &Range<i64>) -> io::Result<Option<libc::flock>> {
@@ -124,6 +130,18 @@ fn check_not_suspended(path: &Path, job_id: JobId, timeout: Duration) -> Result<
 impl JobLock {
     /// Call it before `job_id`, which has `node_count` nodes, claims the output directory or job directory `path`.
     pub fn acquire(path: &Path, job_id: JobId, node_count: u32) -> Result<Self> {
+        Self::acquire_with_key(path, job_id, node_count, rand::random())
+    }
+
+    /// Returns whether another agent holds a lock with `key`. `false` proves no exit, since locks can be
+    /// local to a host. It blocks while the file system does.
+    pub fn is_key_locked(&self, key: u64) -> io::Result<bool> {
+        let Some(file) = &self.file else { return Ok(false) };
+        Ok(find_lock(file, &get_key_range(key))?.is_some())
+    }
+
+    /// Like `acquire`. Other agents can test the lock by its `key`.
+    pub fn acquire_with_key(path: &Path, job_id: JobId, node_count: u32, key: u64) -> Result<Self> {
         let lock_path = get_lock_path(path, job_id);
         let open = || {
             fs::create_dir_all(lock_path.parent().unwrap_or(path))?;
@@ -137,11 +155,9 @@ impl JobLock {
         };
         let file =
             Arc::new(nfs::use_current_entry(&lock_path, open).context("create", &lock_path)?);
-        let offset = rand::random_range(LOCK_RANGE);
         // Whoever tests the lock gets the same error, and then relies on the heartbeat.
         let is_locked =
-            run_lock_command(&file, libc::F_OFD_SETLK, libc::F_RDLCK, &(offset..offset + 1))
-                .is_ok();
+            run_lock_command(&file, libc::F_OFD_SETLK, libc::F_RDLCK, &get_key_range(key)).is_ok();
         let (sender, receiver) = mpsc::channel();
         if !is_locked || is_shareable(path)? {
             let file = file.clone();
@@ -154,41 +170,65 @@ impl JobLock {
             let result = thread::Builder::new().name("heartbeat".into()).spawn(send_heartbeats);
             result.context("start the heartbeat of", &lock_path)?;
         }
-        Ok(Self { _file: file, _sender: sender })
+        Ok(Self { file: is_locked.then_some(file), _sender: sender })
     }
 }
 
-/// Returns whether all agents of `job_id` are dead, or die within `exit_timeout`.
-fn is_job_dead(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<bool> {
-    let lock_path = get_lock_path(path, job_id);
-    let file = open_for_reading(&lock_path).tolerate(ErrorKind::NotFound);
-    // The agents of release 0.2.0 hold no lock.
-    let Some(file) = file.context("open", &lock_path)? else { return Ok(false) };
+/// What the lock file of a job shows of its agents.
+#[derive(PartialEq)]
+pub(crate) enum Liveness {
+    Alive,
+    Dead,
+    /// No heartbeat arrives, and locks prove nothing on this file system.
+    Silent,
+}
+
+/// Waits up to `exit_timeout` for the locks on `lock_path` in the directory `path` to end, and then for a
+/// heartbeat, until `has_ended` holds. Returns `None` if that file is missing.
+pub(crate) fn find_liveness(
+    path: &Path,
+    lock_path: &Path,
+    exit_timeout: Duration,
+    has_ended: impl Fn() -> bool,
+) -> Result<Option<Liveness>> {
+    let file = open_for_reading(lock_path).tolerate(ErrorKind::NotFound);
+    let Some(file) = file.context("open", lock_path)? else { return Ok(None) };
     let is_locked = || find_lock(&file, &LOCK_RANGE).map(|lock| lock.is_some());
     let deadline = Instant::now() + exit_timeout;
     loop {
         match is_locked() {
             // A file server keeps the lock of a host that has crashed.
             Ok(true) if Instant::now() >= deadline && is_shareable(path)? => break,
-            Ok(true) if Instant::now() >= deadline => return Ok(false),
+            Ok(true) if Instant::now() >= deadline => return Ok(Some(Liveness::Alive)),
             Ok(true) => thread::sleep(POLL_INTERVAL),
-            Ok(false) if !is_shareable(path)? => return Ok(true),
+            Ok(false) if !is_shareable(path)? => return Ok(Some(Liveness::Dead)),
             _ => break,
         }
     }
     let read_time =
-        || find_metadata(&lock_path).map(|file| file.map(|file| (file.mtime(), file.mtime_nsec())));
+        || find_metadata(lock_path).map(|file| file.map(|file| (file.mtime(), file.mtime_nsec())));
     let (first_time, interval) = (read_time()?, HEARTBEAT_INTERVAL / 4);
     // A poll that an outage of the file system blocks counts once, since it blocks the heartbeats too.
     for _ in 0..HEARTBEAT_TIMEOUT.div_duration_f32(interval) as u32 {
-        // Another agent of the next job may have waited for long enough.
-        if has_job_ended(path, job_id) {
+        if has_ended() {
             break;
         }
         thread::sleep(interval);
         if read_time()? != first_time {
-            return Ok(false);
+            return Ok(Some(Liveness::Alive));
         }
+    }
+    Ok(Some(Liveness::Silent))
+}
+
+/// Returns whether all agents of `job_id` are dead, or die within `exit_timeout`.
+fn is_job_dead(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<bool> {
+    // Another agent of the next job may have waited for long enough.
+    let has_ended = || has_job_ended(path, job_id);
+    let liveness = find_liveness(path, &get_lock_path(path, job_id), exit_timeout, has_ended)?;
+    // The agents of release 0.2.0 hold no lock.
+    if liveness != Some(Liveness::Silent) {
+        return Ok(liveness == Some(Liveness::Dead));
     }
     // The locks of a suspended job may be local to its hosts. The next job's agents can have its addresses.
     Ok(!are_voters_suspended(path) || has_job_ended(path, job_id))

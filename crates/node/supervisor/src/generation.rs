@@ -271,9 +271,11 @@ impl Worker {
             }
             TaskResult::JobComputing(launches) => {
                 self.watchdog.is_job_computing = true;
+                self.watch_file_copies();
                 self.store_job_launches(launches);
             }
             TaskResult::SnapshotsDescribed(epoch) => self.pause_progress(epoch),
+            TaskResult::SnapshotsCopied(epoch) => self.release_copied_ranks(epoch),
             TaskResult::Sharing(result) => self.handle_sharing_result(result),
             TaskResult::GrowthSampleDue => self.sample_growth(),
             TaskResult::AllWorkersWaited => self.confirm_waiting(),

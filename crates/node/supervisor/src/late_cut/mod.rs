@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
+use respare_publisher::file_copy::is_copying_file;
 use respare_rank_ipc::{CollectiveId, ControlBlock, GUARD_COUNT, LateCutState, ReferencedFile};
 use respare_types::ranks::{RankFailure, RankFailureKind};
 use respare_types::{Epoch, Rank};
@@ -112,6 +113,9 @@ pub(crate) struct LateCuts {
     committed_at: Duration,
     /// The sum of the ranks' work and progress counts at the latest tick.
     activity_count: u64,
+    /// The sum of the work counts alone, and when it has last changed.
+    work_count: u64,
+    worked_at: Duration,
     timers: ActivityTimers,
     final_phase: final_phase::FinalPhase,
     /// The inactive time at the latest report, unless it has ended since.
@@ -120,6 +124,8 @@ pub(crate) struct LateCuts {
     are_guards_released: bool,
     /// Whether the user knows that the saved epoch refers to a changed file.
     has_warned: bool,
+    /// Whether the user knows that the saved epoch may hold a hang.
+    has_reported_saved_hang: bool,
 }
 
 impl LateCuts {
@@ -301,6 +307,10 @@ impl Worker {
     }
 
     fn measure_activity(&mut self, elapsed: Duration, is_forcing: bool) {
+        let work_count = self.list_controls().map(ControlBlock::get_work_count).sum();
+        if std::mem::replace(&mut self.late_cuts.work_count, work_count) != work_count {
+            self.late_cuts.worked_at = self.get_run_time();
+        }
         let activity_count = self
             .list_controls()
             .map(|control| control.get_work_count() + control.get_progress_count())
@@ -361,6 +371,7 @@ impl Worker {
             longest_step: self.late_cuts.timers.longest_step,
             has_seen_start: self.late_cuts.remedies.has_seen_start,
             min_hang_timeout: self.get_min_hang_timeout(now),
+            time_without_work: now.saturating_sub(self.late_cuts.worked_at),
             history: self.late_cuts.remedies.history,
             is_idle: std::mem::replace(&mut self.late_cuts.is_idle_since_report, is_idle),
             has_waited_in_guard: self
@@ -465,11 +476,15 @@ impl Worker {
                     });
                 }
             }
-            match sample.silent_thread.zip(previous.ranks[index].silent_thread) {
+            let threads = sample.silent_thread.zip(previous.ranks[index].silent_thread);
+            report.first_silent_rank = report.first_silent_rank.or(threads.map(|_| rank.rank));
+            match threads {
                 Some((newer, older)) if newer.activity_count != older.activity_count => {
                     report.has_silent_rank = !has_step_timeout;
                 }
-                Some((newer, _)) if !newer.is_sleeping => report.has_stuck_rank = true,
+                Some((newer, _)) if !newer.is_sleeping || is_copying_file() => {
+                    report.has_stuck_rank = true
+                }
                 Some(_) if !has_step_timeout => _ = report.suspect.get_or_insert(rank.rank),
                 _ => {}
             }
@@ -499,6 +514,7 @@ impl Worker {
                     late_cuts.trust_silence(reports);
                 }
                 self.force_ranks();
+                self.warn_about_saved_hang(reports);
             }
             (Some(Remedy::RollBackHang { stalls, rank, duration }), _) => {
                 late_cuts.trust_silence(reports);
@@ -513,6 +529,20 @@ impl Worker {
                 self.roll_back_late_cut(reports, &stalls, suspect);
             }
             _ => {}
+        }
+    }
+
+    /// A forced cut is about to save a silence that a rollback has not ended.
+    fn warn_about_saved_hang(&mut self, reports: &[Report]) {
+        if let Some((rank, duration)) = policy::find_overdue_rank(reports)
+            && self.plan.worker_index == 0
+            && !std::mem::replace(&mut self.late_cuts.has_reported_saved_hang, true)
+        {
+            (self.context.config.stderr_sink)(format!(
+                "respare: WARNING: rank {rank} has again made no MPI call for {duration:.0?}, while other \
+                 ranks wait. If that is no long step but a hang, the saved epoch holds it, and the job \
+                 never ends; --step-timeout keeps such a hang from being saved"
+            ));
         }
     }
 

@@ -76,6 +76,8 @@ pub(crate) struct Report {
     /// Whether `longest_step` covers the whole job, which it does not on a former spare.
     pub(super) has_seen_start: bool,
     pub(super) min_hang_timeout: Duration,
+    /// For how long no rank has begun a send or a collective. Unlike `silence`, it spans forced cuts.
+    pub(super) time_without_work: Duration,
     /// Of the pending cut, which the remaining fields describe.
     pub(super) epoch: Option<Epoch>,
     /// The cut is late enough to force it.
@@ -93,6 +95,8 @@ pub(crate) struct Report {
     pub(super) has_communicated: [bool; super::RECENT_ROUND_COUNT],
     /// A rank has run without an MPI call.
     pub(super) has_silent_rank: bool,
+    /// The first rank without an MPI call, whether it has run or not.
+    pub(super) first_silent_rank: Option<Rank>,
     /// A rank that has neither run nor made an MPI call.
     pub(super) suspect: Option<Rank>,
     /// A rank is stopped, starved, in an uninterruptible system call or waiting for a child. Neither a
@@ -144,6 +148,16 @@ fn find_awaited_rank(reports: &[Report]) -> Option<(Rank, Duration)> {
     let rank = silences.iter().find_map(|silence| silence.first_rank)?;
     let duration = silences.iter().map(|silence| silence.duration).min()?;
     (2 * silent_count <= rank_count).then_some((rank, duration))
+}
+
+/// Returns a rank whose silence has survived a rollback and has again lasted for the timeout of a hang, and
+/// that duration.
+pub(super) fn find_overdue_rank(reports: &[Report]) -> Option<(Rank, Duration)> {
+    let history = merge_histories(reports);
+    let duration = reports.iter().map(|report| report.time_without_work).min()?;
+    let is_due = |report: &Report| duration >= history.get_hang_timeout(report.min_hang_timeout);
+    let rank = reports.iter().find_map(|report| report.first_silent_rank)?;
+    (is_silence_trusted(reports) && reports.iter().all(is_due)).then_some((rank, duration))
 }
 
 /// Leaves out the collectives that all members have entered, which are only long.

@@ -11,7 +11,7 @@ use respare_types::event::Outcome;
 use respare_types::pieces::PieceLayout;
 use respare_types::ranks::{CheckpointMode, MemoryShortage, MessageCount, SnapshotSummary};
 use respare_types::transfer::TransferCommand;
-use respare_types::{Epoch, Generation, Incarnation, TransferId};
+use respare_types::{Epoch, Generation, Incarnation, Rank, TransferId};
 
 use super::links::Stall;
 use super::{Action, Context};
@@ -83,6 +83,10 @@ pub(super) struct Participant<S> {
     transfer: Option<ActiveTransfer>,
     last_transfer: TransferId,
     has_transfer_failed: bool,
+    /// The first rank of this worker.
+    first_rank: Rank,
+    /// When the rebuild of this worker's shard last lacked memory beside ranks that held their state.
+    rebuild_shortage_at: Option<Duration>,
     copy_peer: Option<Incarnation>,
     /// For each transfer that a damaged segment has ended since the last success, its sender.
     damage_senders: Vec<Incarnation>,
@@ -96,6 +100,8 @@ pub(super) struct Participant<S> {
     signal_count: usize,
     /// The saved epoch, with the time at which this node has learned of it.
     saved_since: Option<(Option<Epoch>, Duration)>,
+    /// Whether that time is the one of the commit or of the job's start, and not that of a later join.
+    has_seen_save: bool,
     /// The age of the saved epoch at the start of the current generation.
     lost_time: Duration,
     requested_publication: Option<Epoch>,
@@ -121,6 +127,8 @@ impl<S> Default for Participant<S> {
             transfer: None,
             last_transfer: TransferId(0),
             has_transfer_failed: false,
+            first_rank: Rank(0),
+            rebuild_shortage_at: None,
             copy_peer: None,
             damage_senders: Vec::new(),
             repair_result: None,
@@ -129,6 +137,7 @@ impl<S> Default for Participant<S> {
             resumed_epoch: None,
             signal_count: 0,
             saved_since: None,
+            has_seen_save: false,
             lost_time: Duration::ZERO,
             requested_publication: None,
             published: None,
@@ -226,8 +235,9 @@ impl<S: Clone> Participant<S> {
     pub fn issue_commands(&mut self, context: &mut Context<S>, state: &JobState) {
         let own = context.get_incarnation();
         let (saved_epoch, now) = (state.get_saved_epoch(), context.clock.now);
-        self.saved_since
+        let outdated_save = (self.saved_since)
             .take_if(|(epoch, _)| *epoch != saved_epoch || state.phase != Phase::Running);
+        self.has_seen_save |= outdated_save.is_some() || state.phase != Phase::Running;
         self.saved_since.get_or_insert((saved_epoch, now));
         let stripe_index = state.get_working_stripe_index(own);
         if std::mem::replace(&mut self.stripe_index, stripe_index) != stripe_index {
