@@ -105,19 +105,19 @@ unsafe fn load_interrupted_rounding(context: *mut c_void) {
     }
 }
 
-/// Returns whether the process has a child that would refuse a cut. Inherited children are members.
-fn has_command() -> bool {
+/// The child can be a command, which refuses a cut, or an inherited child or an adopted holder, which do not.
+fn has_child() -> bool {
     let options = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
     // SAFETY: without a structure, the call writes nothing.
     let result =
         unsafe { invoke(libc::SYS_waitid, [libc::P_ALL as usize, 0, 0, options as usize, 0]) };
-    result == 0 && crate::process::get_inherited_child_ids().is_empty()
+    result == 0
 }
 
 /// Returns whether the cut should wait for the end of a command. After [`MAX_DEFERRAL`] it no longer does, so that
 /// its refusal names the child.
 fn defer_cut() -> bool {
-    if !has_command() {
+    if !has_child() {
         DEFERRING_THREAD_ID.store(0, Relaxed);
         return false;
     }
@@ -154,8 +154,10 @@ pub(crate) fn serve_forced_cut(context: *mut c_void) {
     let Some(layer) = find_mpi_layer() else { return };
     let (saved_errno, restore_count) = (errno::errno(), interpose::get_restore_count());
     let is_deferred = IS_DEFERRED_CUT_DUE.swap(false, Relaxed);
+    // An inherited child remains when the command has ended.
+    let has_ended_command = is_deferred && !crate::process::get_inherited_child_ids().is_empty();
     if is_cut_requested()
-        && !defer_cut()
+        && (has_ended_command || !defer_cut())
         && !get_control_block().is_waiting()
         && !staging::is_in_call()
         && !interpose::is_in_locale_call()

@@ -52,7 +52,7 @@ impl SharedMemoryTransport {
             None => {
                 let (writer, file) = RingWriter::create()
                     .map_err(describe_system_error("create a shared-memory ring"))?;
-                self.unsent_file = Some(file.into());
+                self.unsent_file = Some(file);
                 self.writer.insert(writer)
             }
         };
