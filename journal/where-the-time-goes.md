@@ -1,0 +1,65 @@
+# Where the time goes
+
+The main job has 4,096 ranks of 2 GB, which is 8 TB. No cluster was available, so **this is one machine**: a virtual one with 32 AMD EPYC
+CPUs, 128 GiB and Open MPI 4.1.4, otherwise idle. All "nodes" are processes on it. They share its memory bandwidth, their network is
+loopback TCP, and none is slower than another, so the tails are shorter than a cluster's.
+
+## Method
+
+`crates/dev/bench/time-profile/time_profile.py` runs the lattice of `examples/c` under `mpiexec`, and then under respare. It kills one worker
+after the third epoch, and fails unless both runs print the same digest. The state is chaotic, and every step rewrites it.
+
+- **Times** come from the ranks' own clocks and from the agents' debug log. A phase ends per rank, or per node for a transfer.
+- **CPU shares** are of all 32 CPUs, from the start of the phase until 90% have finished, sampled every 50 ms. *Computing* is the ranks' CPU time
+  between their MPI calls. *Coding* and *sending* are the agents' user and system time; the latter includes their page faults. *Other* is the rest:
+  ranks that initialize, spin in MPI, copy their state, start or exit. *Idle* includes the CPUs that have no rank.
+- **Limits** use two rates that the script measures first, on all CPUs: `memcpy`, and loopback TCP. A cut reads the state once, and the copy of a
+  blocking epoch copies it once. An encoding sends the changed bytes once. A rebuild reads one shard per worker. A recovery is a rebuild and a copy.
+
+## Ranks of 2 GB
+
+```sh
+python3 crates/dev/bench/time-profile/time_profile.py --ranks 24 --state-size 1908MiB --steps 30 -- --spares 1 --checkpoint-interval 4s
+```
+
+That is 24 workers, 2 parity nodes and a spare, with 48 GB of state. respare gives each of the 27 nodes an equal share of the memory, and that
+share holds two copies of a rank, so it chooses blocking mode. At the peak 32 GB were still available; a few more ranks would have needed packed snapshots, and
+were not tried. The interval is about 80 times shorter than a real job's, so that a short run has several epochs.
+
+The table is the median of three runs at 3177ae91. `memcpy` moved 68 GB/s and TCP 27 GB/s. Times are seconds from the instant in the second column.
+
+| Phase | From | 50% | 90% | Last | Last, all runs | Limit | Computing | Coding | Sending | Disk | Idle | Other |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Processes run | launch | 0.39 | 0.41 | 0.41 | 0.28, 0.51, 0.41 | | 0% | 0% | 3% | 0% | 87% | 9% |
+| First step begins | launch | 2.63 | 2.70 | 2.70 | 3.02, 2.84, 2.70 | 2.7 (`mpiexec`) | 4% | 0% | 14% | 0% | 25% | 57% |
+| Cut | opening of epoch | 1.99 | 2.00 | 2.08 | 2.20, 1.94, 2.08 | 0.71 | 46% | 1% | 2% | 0% | 27% | 24% |
+| Encoding | end of cut | 2.46 | 2.46 | 2.47 | 3.04, 2.55, 2.47 | 1.38 | 0% | 16% | 79% | 0% | 3% | 2% |
+| Copy | commit | 1.08 | 1.08 | 1.08 | 1.16, 1.04, 1.08 | 0.71 | 0% | 1% | 15% | 0% | 25% | 58% |
+| Processes run again | kill | 2.24 | 2.26 | 2.28 | 2.23, 2.12, 2.28 | | 0% | 5% | 25% | 0% | 13% | 56% |
+| Rebuild | kill | 3.21 | 3.22 | 3.22 | 3.07, 2.87, 3.22 | 1.79 | 0% | 7% | 28% | 0% | 10% | 55% |
+| Ranks compute again | kill | 4.45 | 4.46 | 4.46 | 4.43, 4.20, 4.46 | 2.50 | 1% | 5% | 20% | 0% | 20% | 54% |
+| Last step ends | launch | 49.4 | 49.4 | 49.4 | 55.0, 49.2, 49.4 | 34 | 32% | 5% | 21% | 0% | 19% | 23% |
+
+| | 4d09dfa5 | 3177ae91 |
+|---|---|---|
+| Whole job | 64.9, 60.5, 57.2 | 59.7, 49.9, 50.1 |
+| The same steps under `mpiexec`, in the same runs | 42.3, 31.1, 28.9 | 32.0, 28.2, 27.8 |
+| Their computation alone | 23.2, 21.7, 21.5 | 22.4, 21.5, 21.2 |
+| Saved epochs | 4, 6, 6 | 6, 5, 5 |
+| Typical step | 0.96, 0.98, 0.97 | 0.98, 0.83, 0.84 |
+| Slowest of the 30 steps, which has the recovery | 9.8, 8.5, 8.2 | 8.3, 7.7, 8.0 |
+| From the kill until all ranks compute | 5.95, 4.60, 4.39 | 4.43, 4.20, 4.46 |
+
+The two commits alternated. The first run of 4d09dfa5 waited 132 CPU seconds for its host, and the others under 2.
+
+The job's limit of 34 s is its computation (21.2 s), five encodings and copies (2.09 s each) and one recovery (2.5 s). It took 1.5 times that.
+
+- **The machine was busy, and there is no long tail:** at most 0.09 s lie between 90% and the last. Every step ends with an allreduce, and a transfer
+  is one pipeline, so all finish together. The log does not name the node of a transfer, so the last one of a cut is not identified.
+- **A cut takes 2.9 times its limit,** but the ranks compute during most of it. It waits for an MPI call that all can reach, and a step takes 0.84 s.
+- **The encoding is bound by the kernel's network stack,** at 1.8 times the limit.
+- **A recovery takes 1.8 times its limit.** Half of it passes before the new processes run, while 56% of the CPUs work outside the agents. That is
+  probably the kernel freeing the 46 GB of the old ranks; it was not profiled.
+
+Nothing broke: no run had a wrong digest, a second fence or a rollback beside the kill's. Each aborted its first attempt at an epoch, which had planned
+for background mode before the ranks had touched their memory.
