@@ -61,5 +61,5 @@ The job's limit of 34 s is its computation (21.2 s), five encodings and copies (
 - **A recovery takes 1.8 times its limit.** Half of it passes before the new processes run, while 56% of the CPUs work outside the agents. That is
   probably the kernel freeing the 46 GB of the old ranks; it was not profiled.
 
-Nothing broke: no run had a wrong digest, a second fence or a rollback beside the kill's. Each aborted its first attempt at an epoch, which had planned
-for background mode before the ranks had touched their memory.
+Nothing broke: no run had a wrong digest, a second fence or a rollback beside the kill's. Each repeated one epoch in blocking mode, with the reason "the
+state has outgrown background mode".
