@@ -24,9 +24,13 @@ node, and only transfers count toward `MAX_DAMAGED_TRANSFER_COUNT`.
 
 ## Fix
 
-Open. The finder proposes: Record a frame's failed checksum against its link, as `damage_senders` does, and replace one
-end before the last rollback.
+A damaged frame of an allgather is an interruption, and counts against its link as a damaged segment does. Since one
+link does not tell which end is faulty, the coordinator prefers the end that has stayed after an earlier broken link.
+
+## Cost
+
+Up to 6 rollbacks before the first replacement, which can hit the healthy end.
 
 ## Test
 
-Case `corrupting-link-of-worker-counts-as-crash`, which is expected to fail.
+The case `corrupting-link-of-worker-counts-as-crash`.

@@ -23,9 +23,14 @@ through `ECONNREFUSED`.
 
 ## Fix
 
-Open. The finder proposes: Take only an authenticated `WrongIncarnation` or `WrongJob` for an exit, and the other three
-for silence or a broken link.
+For a member, a wrong magic, version or secret counts as silence. Only a refusal, or an authenticated answer of another
+incarnation or job, shows an exit.
+
+## Cost
+
+If a foreign process takes a dead agent's port before any refusal, the fence comes after the failure timeout, and the
+loss of a job after `--unrecoverable-timeout`.
 
 ## Test
 
-Case `damaged-handshake-counts-as-exit`, which is expected to fail.
+The case `damaged-handshake-counts-as-exit`.

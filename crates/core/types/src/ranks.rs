@@ -223,6 +223,10 @@ pub enum RankEvent<S> {
     /// The state does not fit this node. The next `SnapshotReady` ends that, or after a commit the
     /// end of the copy.
     MemoryExceeded(MemoryShortage),
+    /// A frame from the supervisor of another worker has failed its checksum.
+    FrameDamaged {
+        sender: crate::Incarnation,
+    },
     /// Another job waits until this one has published its files.
     EpochRequested,
     /// An error that neither a rollback nor another node cures, such as a full output disk.

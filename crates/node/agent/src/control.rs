@@ -171,7 +171,17 @@ impl Link {
                 Ok(connection) => return Some(connection),
                 Err(error) => error,
             };
-            if error.is_peer_gone() {
+            // One damaged byte causes these, and no MAC confirms them.
+            let may_be_damage = matches!(
+                (self.destination, &error),
+                (
+                    Destination::Peer(_),
+                    ConnectError::NotAnAgent
+                        | ConnectError::WrongVersion(_)
+                        | ConnectError::WrongSecret
+                )
+            );
+            if error.is_peer_gone() && !may_be_damage {
                 if let (Destination::Peer(peer), ConnectError::Io(_)) = (self.destination, &error)
                     && !self.exit_check.may_have_exited(peer, self.failure_timeout).await
                 {

@@ -540,7 +540,15 @@ impl Worker {
     }
 
     pub fn emit_failure(&self, failure: RankFailure) {
-        let failure = self.trees.convert_failure(failure);
+        let mut failure = self.trees.convert_failure(failure);
+        for worker_index in self.exchange.take_damaging_workers() {
+            let sender = self.plan.workers[worker_index as usize].incarnation;
+            self.context.emit_event(RankEvent::FrameDamaged { sender });
+            // The link has failed the allgather, so it counts against that and not against the program.
+            if failure.kind == RankFailureKind::Crashed && failure.ending.is_none() {
+                failure.kind = RankFailureKind::Interrupted;
+            }
+        }
         self.context
             .emit_event(RankEvent::RankFailed { generation: self.plan.generation, failure });
     }

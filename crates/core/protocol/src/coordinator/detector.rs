@@ -35,6 +35,8 @@ pub(crate) struct Detector {
     members: BTreeMap<Incarnation, Liveness>,
     /// For each broken link, since when both of its ends have been alive.
     broken_links: BTreeMap<Link, Duration>,
+    /// The ends of broken links that have stayed, each with the end that was chosen instead.
+    retained_link_ends: BTreeMap<Incarnation, Incarnation>,
     /// For each stripe, since when it has had more unreachable members than it can lose.
     blocked_stripes: BTreeMap<usize, Duration>,
     /// For each stripe, when that was last the case.
@@ -306,6 +308,11 @@ impl Detector {
             let link_count = neighbors[candidate].len();
             (
                 Reverse(link_count),
+                // If a node's link to the replacement of its peer breaks too, the fault is probably its own.
+                !self
+                    .retained_link_ends
+                    .get(candidate)
+                    .is_some_and(|it| state.fenced.contains_key(it)),
                 *candidate == leader,
                 member.role == Role::Worker,
                 Reverse(member.node),
@@ -316,6 +323,7 @@ impl Detector {
             blocked_stripes.extend(stripes.map(|stripe| stripe as usize));
             return None;
         };
+        self.retained_link_ends.extend(neighbors[&incarnation].iter().map(|&it| (it, incarnation)));
         let nodes = neighbors[&incarnation].iter().map(|neighbor| state.members[neighbor].node);
         Some(Removal { incarnation, reason: FenceReason::BrokenLinks(nodes.collect()) })
     }

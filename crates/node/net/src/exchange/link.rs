@@ -23,6 +23,8 @@ pub(crate) type Contributions = Vec<(u32, Bytes)>;
 struct Inbox {
     messages: VecDeque<(String, Contributions)>,
     failure: Option<String>,
+    /// Whether a damaged frame has caused `failure`, until that is taken.
+    is_damaged: bool,
 }
 
 pub(crate) struct Link {
@@ -62,7 +64,10 @@ impl Link {
                     Err(error) => break error,
                 }
             };
-            shared_inbox.send_modify(|inbox| inbox.failure = Some(error.to_string()));
+            shared_inbox.send_modify(|inbox| {
+                inbox.failure = Some(error.to_string());
+                inbox.is_damaged = error.kind() == std::io::ErrorKind::InvalidData;
+            });
         });
         Self { worker_index, outbox, inbox, _tasks: tasks }
     }
@@ -76,6 +81,12 @@ impl Link {
             worker_index: self.worker_index,
             reason: error.to_string(),
         })
+    }
+
+    /// Returns the other worker's index once, if a frame from it was damaged.
+    pub fn take_damaging_worker(&self) -> Option<u32> {
+        let is_damaged = self.inbox.send_if_modified(|inbox| std::mem::take(&mut inbox.is_damaged));
+        is_damaged.then_some(self.worker_index)
     }
 
     pub fn send(&self, frame: Bytes) {

@@ -121,6 +121,12 @@ impl Exchange {
         get_parent_index(self.0.worker_index).into_iter().chain(children).collect()
     }
 
+    /// Returns the workers from which a damaged frame has arrived since the last call.
+    pub fn take_damaging_workers(&self) -> Vec<u32> {
+        let links = self.0.children.iter().filter_map(SetOnce::get).chain(self.0.parent.get());
+        links.filter_map(Link::take_damaging_worker).collect()
+    }
+
     /// Takes a `Service::Worker` connection, within a tokio runtime. A connection is dropped
     /// unless it is the first one from a child in this generation.
     pub fn accept(&self, accepted: Accepted) {

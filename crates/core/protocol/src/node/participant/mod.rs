@@ -88,7 +88,7 @@ pub(super) struct Participant<S> {
     /// When the rebuild of this worker's shard last lacked memory beside ranks that held their state.
     rebuild_shortage_at: Option<Duration>,
     copy_peer: Option<Incarnation>,
-    /// For each transfer that a damaged segment has ended since the last success, its sender.
+    /// The sender of each damaged segment or frame since the last successful transfer.
     damage_senders: Vec<Incarnation>,
     repair_result: Option<(TransferId, Result<Duration, String>)>,
     /// The saved epoch that the ranks of this generation resume and have not been given yet.

@@ -293,6 +293,7 @@ impl<S: Clone> Participant<S> {
             (RankEvent::Stalled { worker_indexes }, ..) => {
                 self.stalled_rank_peers = Some(worker_indexes)
             }
+            (RankEvent::FrameDamaged { sender }, ..) => self.damage_senders.push(sender),
             (RankEvent::Progressing, ..) => self.stalled_rank_peers = None,
             (RankEvent::EpochRequested, ..) => {
                 self.requested_epoch = Some(Epoch(state.counters.last_epoch.0 + 1))
