@@ -162,6 +162,13 @@ const BUGS: &[PlantedBug] = &[
         violation: "P2: the job stopped",
     },
     PlantedBug {
+        name: "a silent agent counts as exited",
+        file: "coordinator/detector.rs",
+        original: "prober.has_exited(holder)",
+        replacement: "ORIGINAL || PLANTED && self.suspects.contains(&holder)",
+        violation: "its passing faults would have saved it",
+    },
+    PlantedBug {
         name: "open requests for spares are not counted",
         file: "state/mod.rs",
         original: "self.spare_requests.len()",
@@ -239,8 +246,8 @@ const FOCUSED_BUGS: &[(&str, PlantedBug)] = &[
         PlantedBug {
             name: "the job does not wait for a requested node",
             file: "coordinator/detector.rs",
-            original: "state.is_awaiting_replacement()",
-            replacement: "ORIGINAL && !PLANTED",
+            original: ".filter(|_| lacks_nodes)",
+            replacement: "ORIGINAL.filter(|_| !PLANTED)",
             violation: "although a node is requested",
         },
     ),
