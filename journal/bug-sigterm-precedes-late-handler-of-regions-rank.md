@@ -1,0 +1,33 @@
+# Sigterm precedes late handler of regions rank
+
+## Found by
+
+Tester of fixes.
+
+## Symptom
+
+A program with regions installs its SIGTERM handler some time after its first checkpoint call (25 s here). A worker is
+drained, and the job gets SIGTERM once it computes again. By the code, a take-over, or a crash soon after an epoch, does
+the same.
+
+Expected: the rank gets the signal once it has its handler again, and the program stops in order with status 0, as on
+4d09dfa5. Got: the rank on the former spare is killed one failure timeout after its start; status 143, no restart file.
+
+Frequency: see the tester's report; 4d09dfa5 and test-core pass..
+
+## Cause
+
+a178d7e5, `try_signal` (supervisor/src/signals.rs) limits the wait to `get_repetition_timeout`, T + 2 * the undone time.
+That assumes that the handler was installed in the undone work, which holds for images only. Regions restore no handler:
+every new process installs it anew, however little work was undone. A drain undoes almost none, and a former spare has
+no `earlier_checkpoint_interval`. The rank on the surviving worker did wait.
+
+## Fix
+
+Open. The finder proposes: apply the `min` only to ranks that use images (or that restart from the beginning). Better:
+store the ranks' masks of handled signals in the shard, beside `SignalCounts`; then a spare knows whether to wait, in
+both modes, and a regions program without a handler still dies at once after a take-over.
+
+## Test
+
+Case `sigterm-precedes-late-handler-of-regions-rank`, which is expected to fail.
