@@ -21,7 +21,8 @@ a rollback needs no new kind of change.
 
 ## Test
 
-Case `random-calls-of-program-and-user` compares seeded calls of two ranks, and changes by the user between them, with `mpiexec`. It also covers
+Case `random-calls-of-program-and-user` compares seeded calls of two ranks, and changes by the user between them, with one plain process.
+The first reference was Open MPI's `mpiexec`, which once in about 200 runs exited with status 129; the cause was not found. It also covers
 hard links and open descriptors. It lacks changes by the user of open files, or before a publication, whose results the manual leaves open.
 
 ## Cost
