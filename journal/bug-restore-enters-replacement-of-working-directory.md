@@ -22,9 +22,15 @@ working-directory-misses-user-rename needs no fault, and concerns staged directo
 
 ## Fix
 
-Open. The finder proposes: Save the directory's inode number and birth time in the image, and fail the restore if the
-path leads elsewhere.
+An image holds the file handle of its working directory and of each open directory, unless a rollback can create that again (`directory_identity.rs`). If the path has another handle, the
+restore enters the sibling that has the saved one, or stops. Handles are compared on one host and device, and on NFS, Lustre, GPFS and Ceph. Inode numbers were rejected: they are reused, and not every file system has birth times.
+
+Left: other file systems without handles or across hosts, the launch directory itself, and the program of a rank with regions.
+
+## Cost
+
+Counted: three system calls per such directory and cut.
 
 ## Test
 
-Case `restore-enters-replacement-of-working-directory`, which is expected to fail.
+Case `restore-enters-replacement-of-working-directory`. It no longer accepts a stop.

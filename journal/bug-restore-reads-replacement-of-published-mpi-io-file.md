@@ -23,9 +23,13 @@ and the restore reopens it by name, not through the earlier generation's copy as
 
 ## Fix
 
-Open. The finder proposes: Record and compare the version of every read-only MPI-IO file, or reopen it through
-`find_moved_file`.
+A cut records the working copy of each MPI-IO file. Staging maps that path to the same file at a restore, or to a copy if the name has lost it. If the name leads
+to another file, the restore stops and names it, as docs/mpi.md says of an input. Opening the copy through MPI-IO was rejected: its path can exceed the limit of Open MPI, and no later cut could name it.
+
+## Cost
+
+Counted: one `open` with `O_PATH` per MPI-IO file and cut.
 
 ## Test
 
-Case `restore-reads-replacement-of-published-mpi-io-file`, which is expected to fail.
+Case `restore-reads-replacement-of-published-mpi-io-file`.

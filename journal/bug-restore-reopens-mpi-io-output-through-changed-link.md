@@ -25,9 +25,14 @@ job without a fault.
 
 ## Fix
 
-Open. The finder proposes: Resolve symbolic links at the open, and reopen that path. Compare the job's stable identity
-of the file at a restore.
+An open also records the path without symbolic links, which cuts and restores prefer. With `MPI_MODE_DELETE_ON_CLOSE`, the last component stays unresolved.
+
+Left: a resolved path that has a colon, or is too long for Open MPI. The restore of an output then stops if the link has changed.
+
+## Cost
+
+Counted: one `realpath` per open.
 
 ## Test
 
-Case `restore-reopens-mpi-io-output-through-changed-link`, which is expected to fail.
+Case `restore-reopens-mpi-io-output-through-changed-link`. It no longer accepts a stop.

@@ -7,6 +7,7 @@
 
 mod children;
 mod descriptors;
+mod directory_identity;
 mod error;
 mod libc_hooks;
 mod locations;
@@ -189,7 +190,7 @@ impl ProcessAudit {
         let signal_sources = SignalSources::capture(&self.lock_lower_timer_ids());
         let files = OpenFiles::capture(files, &self.locations, RankGroup(ranks));
         self.confinement.check_unchanged()?;
-        let attributes = ProcessAttributes::capture()?;
+        let attributes = ProcessAttributes::capture(&self.locations)?;
         Ok(KernelState {
             files: files?,
             attributes,

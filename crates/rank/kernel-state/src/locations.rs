@@ -31,6 +31,9 @@ pub enum Location {
 pub struct Locations {
     /// The innermost directory that contains a path decides; among equal ones, the last.
     directories: Vec<(PathBuf, Location)>,
+    is_staged: bool,
+    /// Those that [`Self::treat_local_files_as_inputs`] has changed.
+    local_directories: Vec<PathBuf>,
     /// The inodes of the pipes to the agent.
     pub stream_inodes: [Option<u64>; 2],
     /// When the rank's first process started. An older file is not its work.
@@ -62,12 +65,21 @@ impl Locations {
         }
         let stream_inodes = [environment::STDOUT_INODE, environment::STDERR_INODE]
             .map(|name| env::var(name).ok()?.parse().ok());
-        Self { directories, stream_inodes, first_start_time }
+        let is_staged = env::var_os(LAUNCH_DIRECTORY_VARIABLE).is_some();
+        Self {
+            directories,
+            is_staged,
+            local_directories: Vec::new(),
+            stream_inodes,
+            first_start_time,
+        }
     }
 
     pub fn treat_local_files_as_inputs(&mut self) {
-        for (_, location) in self.directories.iter_mut().filter(|it| it.1 == Location::NodeLocal) {
+        for (path, location) in self.directories.iter_mut().filter(|it| it.1 == Location::NodeLocal)
+        {
             *location = Location::Input;
+            self.local_directories.push(path.clone());
         }
     }
 
@@ -81,13 +93,29 @@ impl Locations {
         self.directories.iter().all(|(directory, _)| !path.starts_with(directory))
     }
 
+    /// Returns whether no lost step can have replaced the entry at `path`, since staging covers it. A hidden
+    /// directory outside the launch directory can be a cache, which it does not.
+    pub fn is_kept_by_rollback(&self, path: &Path) -> bool {
+        let is_hidden = path.iter().any(|name| name.as_encoded_bytes().starts_with(b"."));
+        self.is_staged
+            && matches!(
+                self.classify_path(path),
+                Location::Input | Location::Output { is_published: true }
+            )
+            && !(is_hidden && self.is_published_in_place(path))
+            && self.find_directory(path).is_none_or(|(it, _)| !self.local_directories.contains(it))
+    }
+
     pub fn classify_path(&self, path: &Path) -> Location {
         // A staging directory can be on any file system.
         if path.to_string_lossy().contains(STAGING_MARKER) {
             return Location::Output { is_published: false };
         }
+        self.find_directory(path).map_or(Location::Input, |&(_, location)| location)
+    }
+
+    fn find_directory(&self, path: &Path) -> Option<&(PathBuf, Location)> {
         let matches = self.directories.iter().filter(|(directory, _)| path.starts_with(directory));
-        let innermost = matches.max_by_key(|(directory, _)| directory.as_os_str().len());
-        innermost.map_or(Location::Input, |&(_, location)| location)
+        matches.max_by_key(|(directory, _)| directory.as_os_str().len())
     }
 }

@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
+use std::time::SystemTime;
 
 use respare_image_abi::placeholders::{RESERVED_NUMBERS, duplicate_descriptor};
 use respare_image_abi::system_call::write_limit;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::descriptors::MemberDescriptor;
 use crate::error::{Context, Error, Obstacle};
+use crate::locations::Locations;
 use crate::ownership::{borrow_descriptor, close_descriptor, install_descriptor};
 use crate::pending_signals::SignalSources;
 use crate::proc_file::list_descriptor_numbers;
@@ -35,7 +37,9 @@ impl MemberState {
         let numbers = numbers.into_iter().filter(|&number| number != link);
         Ok(Self {
             descriptors: MemberDescriptor::capture_all(numbers, watched_paths)?,
-            attributes: ProcessAttributes::capture()?,
+            attributes: ProcessAttributes::capture(
+                &Locations::from_environment(SystemTime::now()),
+            )?,
             signal_sources: SignalSources::capture(&[])?.check_fatal_signals(blocked_signals)?,
         })
     }

@@ -8,7 +8,9 @@ use respare_image_abi::system_call::{read_limit, write_limit};
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
+use crate::directory_identity::DirectoryIdentity;
 use crate::error::{Context, Error, Obstacle, check_result};
+use crate::locations::Locations;
 use crate::ownership::open_directly;
 use crate::proc_file::ProcFile;
 
@@ -65,6 +67,7 @@ impl Confinement {
 pub struct ProcessAttributes {
     #[serde(with = "serde_bytes")]
     working_directory: Vec<u8>,
+    directory_identity: Option<DirectoryIdentity>,
     umask: u32,
     /// The soft and the hard limit of each resource.
     limits: Vec<[u64; 2]>,
@@ -82,8 +85,13 @@ fn read_leadership() -> (bool, bool) {
     (group == process, session == process)
 }
 
+/// Returns whether the kernel has `path` as the working directory, and not a directory of staging.
+fn is_kernel_directory(path: &Path) -> bool {
+    rustix::process::getcwd(Vec::new()).is_ok_and(|it| it.as_bytes() == path.as_os_str().as_bytes())
+}
+
 impl ProcessAttributes {
-    pub fn capture() -> Result<Self, Obstacle> {
+    pub fn capture(locations: &Locations) -> Result<Self, Obstacle> {
         let status = ProcFile::read("/proc/self/status").context("read /proc/self/status")?;
         // Staging knows the name of a directory that the job has renamed.
         let working_directory = match env::current_dir() {
@@ -92,6 +100,10 @@ impl ProcessAttributes {
             }
             result => result.context("read its working directory")?.into_os_string().into_vec(),
         };
+        let path = Path::new(std::ffi::OsStr::from_bytes(&working_directory));
+        let directory_identity = is_kernel_directory(path)
+            .then(|| DirectoryIdentity::capture(".".as_ref(), path, locations))
+            .flatten();
         let limits = (0..RESOURCE_COUNT).map(|it| read_limit(0, it)).collect::<io::Result<_>>();
         let oom_score = ProcFile::read(OOM_SCORE_PATH).context("read its OOM score")?;
         let (is_group_leader, is_session_leader) = read_leadership();
@@ -100,6 +112,7 @@ impl ProcessAttributes {
             is_group_leader,
             is_session_leader,
             working_directory,
+            directory_identity,
             umask: status.get_number("Umask", 8).context("read its umask")? as u32,
             limits: limits.context("read its resource limits")?,
             options: capture_options().context("read its prctl options")?,
@@ -112,11 +125,11 @@ impl ProcessAttributes {
 
     pub fn restore(&self) -> Result<(), Error> {
         let path = self.get_working_directory();
-        if rustix::process::getcwd(Vec::new())
-            .ok()
-            .is_none_or(|current| current.as_bytes() != path.as_os_str().as_bytes())
-        {
-            env::set_current_dir(path)
+        if !is_kernel_directory(path) {
+            let identity = self.directory_identity.as_ref();
+            let result = identity.map_or(Ok(path.into()), |identity| identity.find_path(path));
+            result
+                .and_then(env::set_current_dir)
                 .context(format_args!("return to the working directory {}", path.display()))?;
         }
         rustix::process::umask(Mode::from_raw_mode(self.umask));

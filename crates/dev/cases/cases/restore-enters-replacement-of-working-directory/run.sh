@@ -1,6 +1,6 @@
 #!/bin/bash
 # The program works in a directory that has existed before the job. The user renames it and prepares another experiment under its
-# old name, and the node dies. The restored program must stay in its own directory, or the job must stop. With CONTROL=1 the node
+# old name, and the node dies. The restored program must stay in its own directory. With CONTROL=1 the node
 # does not die.
 # shellcheck disable=SC1091,SC2154
 source "$(dirname "$0")/../common/common.sh"
@@ -39,7 +39,7 @@ expected=$(run_job "${mpiexec[@]}" -n 1 | xargs)
 actual=$(run_job "$respare" run --ranks 1 --spares 1 --events "$event_log" --failure-timeout 20s --checkpoint-interval 500ms -- | xargs)
 printf 'expected %s\ngot      %s\n' "$expected" "$actual"
 [[ $expected = status=0* && $actual = status=* ]] || exit 2
-[[ $actual != "$expected" && $actual != status=[12]" experiment/result:other" ]] || exit 0
+[[ $actual != "$expected" ]] || exit 0
 [ "$actual" != "status=0 experiment/result:second" ] || echo "WRONG: the restored program has used the new directory"
 grep -h 'respare:' "$work_directory"/launch.*.stderr | tail -n 1
 exit 1

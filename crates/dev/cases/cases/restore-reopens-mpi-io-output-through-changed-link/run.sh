@@ -1,6 +1,6 @@
 #!/bin/bash
 # The program writes output/history with MPI-IO. The user points the link `output` at another directory, and the node dies. The
-# restored program must keep writing its own file, or the job must stop. With CONTROL=1 the node does not die.
+# restored program must keep writing its own file. With CONTROL=1 the node does not die.
 # shellcheck disable=SC1091,SC2154
 source "$(dirname "$0")/../common/common.sh"
 source "$common_directory/job_events.sh"
@@ -33,7 +33,7 @@ expected=$(run_job "${mpiexec[@]}" -n 1 | xargs)
 actual=$(run_job "$respare" run --ranks 1 --spares 1 --events "$event_log" --failure-timeout 20s --checkpoint-interval 500ms -- | xargs)
 printf 'expected %s\ngot      %s\n' "$expected" "$actual"
 [[ $expected = status=0* && $actual = status=* ]] || exit 2
-[[ $actual != "$expected" && $actual != status=[12]" first=1 second=other" ]] || exit 0
+[[ $actual != "$expected" ]] || exit 0
 [ "$actual" != "status=0 first=1 second=o2her" ] || echo "WRONG: the job has written to the other experiment's file"
 grep -h 'respare:' "$work_directory"/launch.*.stderr | tail -n 1
 exit 1

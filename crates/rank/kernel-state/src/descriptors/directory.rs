@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::file::{SavedPath, is_linked, translate_generated_path};
 use super::locks::{self, Lock};
 use super::{Description, OpenDescriptor};
+use crate::directory_identity::DirectoryIdentity;
 use crate::error::{Context, Obstacle};
 use crate::locations::{Location, Locations};
 use crate::ownership::open_directly;
@@ -25,6 +26,7 @@ pub struct Directory {
     /// `None` for a staged directory that the job has removed.
     path: Option<SavedPath>,
     is_node_local: bool,
+    identity: Option<DirectoryIdentity>,
 }
 
 /// Reads to the end, and returns whether there was an entry.
@@ -80,7 +82,9 @@ impl Directory {
             None => Some(first.path.clone())
                 .filter(|path| !path.to_string_lossy().contains(REMOVED_PREFIX)),
         };
-        let Some(path) = path else { return Ok(Self { path: None, is_node_local: false }) };
+        let Some(path) = path else {
+            return Ok(Self { path: None, is_node_local: false, identity: None });
+        };
         if !is_staged && !is_linked(first) {
             return Err(first.refuse("a directory that has been removed"));
         }
@@ -96,7 +100,9 @@ impl Directory {
             Location::Generated => translate_generated_path(first)?,
             _ => path,
         };
+        let link = format!("/proc/self/fd/{}", first.number);
         Ok(Self {
+            identity: DirectoryIdentity::capture(link.as_ref(), &first.path, locations),
             path: Some(SavedPath::new(&path)),
             is_node_local: location == Location::NodeLocal,
         })
@@ -115,6 +121,10 @@ impl Directory {
             if self.is_node_local {
                 create_private_directories(path.as_path())?;
             }
+            let path = match &self.identity {
+                Some(identity) => &SavedPath::new(&identity.find_path(path.as_path())?),
+                None => path,
+            };
             let directory = path.open_staged(description.get_flags() | OFlags::DIRECTORY)?;
             if description.offset != 0 {
                 skip_entries(&directory)?;

@@ -2,10 +2,11 @@
 
 use std::ffi::{CStr, CString, OsStr};
 use std::mem::MaybeUninit;
-use std::os::unix::ffi::OsStrExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
 use respare_image::{fail_generation, fail_restore, report_input};
+use respare_image_abi::system_call::{check_result, invoke};
 
 use crate::abi;
 use crate::function::call_lower_symbol;
@@ -13,10 +14,13 @@ use crate::function::call_lower_symbol;
 /// Open MPI writes the name, `.locktest.`, a rank and a null byte to a buffer of 256 bytes.
 const MAX_OPEN_MPI_NAME_LENGTH: usize = 235;
 
+/// As in `open_files.rs` of `respare-output-client`.
+const STAGING_MARKER: &[u8] = b"/.respare/staging-";
+
 pub struct Location {
     /// Selects a driver of the MPI library, as in `ufs:`.
     prefix: Vec<u8>,
-    /// The path as the application gave it, and the same path from the root.
+    /// The path as the application gave it, the same path from the root, and that without symbolic links.
     paths: Vec<CString>,
     /// The working directory at the time of the open, if the application gave a relative path.
     directory: Option<CString>,
@@ -28,11 +32,13 @@ pub struct Location {
     path_index: usize,
     /// The result of [`read_version`] at the last cut, if the file was an input.
     input_version: Option<[i64; 3]>,
+    /// The kernel's path of the file at the last cut, if that was a working copy.
+    working_copy: Option<CString>,
 }
 
 impl Location {
     /// Describes a file that has just been opened as `name` in `directory`.
-    pub fn new(name: &CStr, directory: Option<PathBuf>) -> Self {
+    pub fn new(name: &CStr, directory: Option<PathBuf>, is_deleted_on_close: bool) -> Self {
         let bytes = name.to_bytes();
         let colon = bytes.iter().position(|&byte| byte == b':');
         let prefix_length = colon.filter(|_| read_identity(name).is_none());
@@ -53,7 +59,22 @@ impl Location {
             staged_identity: None,
             path_index: 0,
             input_version: None,
+            working_copy: None,
         };
+        // `MPI_File_close` must remove a link itself, and not its target.
+        let resolved_path = match is_deleted_on_close {
+            true => path
+                .file_name()
+                .and_then(|name| Some(resolve_path(&path.with_file_name("."))?.join(name))),
+            false => resolve_path(path),
+        };
+        let resolved_path =
+            resolved_path.and_then(|it| CString::new(it.into_os_string().into_vec()).ok());
+        location.paths.extend(resolved_path.filter(|path| {
+            let length = prefix.len() + path.count_bytes();
+            !path.as_bytes().contains(&b':')
+                && (!abi::is_open_mpi() || length <= MAX_OPEN_MPI_NAME_LENGTH)
+        }));
         location.record_identity();
         location
     }
@@ -105,6 +126,29 @@ impl Location {
             fail_restore(&format!(
                 "the input {path:?}, which it has open with MPI-IO, was removed or has another size \
                  or modification time than at the checkpoint"
+            ));
+        }
+    }
+
+    /// Call it after [`Self::select_path`].
+    pub fn record_working_copy(&mut self) {
+        let is_staged = |path: &CString| {
+            path.as_bytes().windows(STAGING_MARKER.len()).any(|it| it == STAGING_MARKER)
+        };
+        self.working_copy = read_kernel_path(&self.paths[self.path_index]).filter(is_staged);
+    }
+
+    /// Ends the restore unless the name still leads to the file of the cut. Staging maps the path of an earlier
+    /// working copy to that file, even if another process has moved or replaced it.
+    pub fn check_working_copy(&self) {
+        let path = &self.paths[self.path_index];
+        if self
+            .working_copy
+            .as_ref()
+            .is_some_and(|copy| read_staged_identity(copy) != read_staged_identity(path))
+        {
+            fail_restore(&format!(
+                "{path:?}, which it has open with MPI-IO, was moved, removed or replaced since the checkpoint"
             ));
         }
     }
@@ -171,6 +215,32 @@ fn run_in_directory(directory: &CStr, run: impl FnOnce()) -> Option<()> {
     change_directory(directory)?;
     run();
     change_directory(CStr::from_bytes_until_nul(&buffer).ok()?)
+}
+
+/// Uses the lower half's `realpath`, which sees the staged links.
+fn resolve_path(path: &Path) -> Option<PathBuf> {
+    let path = CString::new(path.as_os_str().as_bytes()).ok()?;
+    let mut buffer = vec![0_u8; libc::PATH_MAX as usize];
+    let arguments = [path.as_ptr() as usize, buffer.as_mut_ptr() as usize, 0, 0];
+    // SAFETY: `realpath` writes at most `PATH_MAX` bytes.
+    unsafe { call_lower_symbol(c"realpath", arguments) }.filter(|&address| address != 0)?;
+    Some(OsStr::from_bytes(CStr::from_bytes_until_nul(&buffer).ok()?.to_bytes()).into())
+}
+
+/// Returns the path of the file that staging opens for `path`.
+fn read_kernel_path(path: &CStr) -> Option<CString> {
+    // Closing another kind of descriptor would release the POSIX locks on the file.
+    let flags = (libc::O_PATH | libc::O_CLOEXEC) as usize;
+    let mut buffer = vec![0_u8; libc::PATH_MAX as usize];
+    // SAFETY: the calls get C strings, and `readlink` writes at most `buffer.len()` bytes.
+    unsafe {
+        let descriptor = call_lower_symbol(c"open", [path.as_ptr() as usize, flags, 0, 0])? as i32;
+        let link = (descriptor >= 0).then(|| format!("/proc/self/fd/{descriptor}\0"))?;
+        let arguments = [link.as_ptr() as usize, buffer.as_mut_ptr() as usize, buffer.len()];
+        let length = check_result(invoke(libc::SYS_readlink, arguments));
+        call_lower_symbol(c"close", [descriptor as usize, 0, 0, 0]);
+        CString::new(&buffer[..length.ok()?]).ok()
+    }
 }
 
 /// Returns the size, and the seconds and nanoseconds of the modification time.

@@ -95,7 +95,11 @@ pub(crate) fn open(call: Call) -> Outcome {
         let file = File {
             communicator,
             // SAFETY: `name` is a C string.
-            location: Location::new(unsafe { name.get_string() }, directory),
+            location: Location::new(
+                unsafe { name.get_string() },
+                directory,
+                mode & MODE_DELETE_ON_CLOSE != 0,
+            ),
             mode,
             hints: Hints::read(state.get_real(Kind::Info, info.get_word())),
             view: None,

@@ -58,6 +58,7 @@ fn save_file(state: &mut State, handle: Handle) -> Result<(), String> {
     }
     let is_read_only = file.mode & MODE_READ_ONLY != 0;
     file.location.select_path(is_read_only)?;
+    file.location.record_working_copy();
     if is_read_only { file.location.record_input() } else { Ok(()) }
 }
 
@@ -67,6 +68,7 @@ fn reopen_file(state: &mut State, handle: Handle) {
     let mode = file.mode & !(MODE_CREATE | MODE_EXCLUSIVE | MODE_APPEND);
     let (mut info, mut real) = (file.hints.create_real(), 0_usize);
     file.location.check_input();
+    file.location.check_working_copy();
     // An open file keeps its access after its permissions have stopped granting it.
     let permissions = file.location.find_denying_permissions(mode & MODE_READ_ONLY == 0);
     let mut is_any_denied = i32::from(permissions.is_some());
