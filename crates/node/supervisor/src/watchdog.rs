@@ -10,6 +10,7 @@ use respare_types::ranks::{RankEvent, RankFailureKind};
 
 use crate::SupervisorConfig;
 use crate::generation::Worker;
+use crate::hang::file_copies::FileCopyMonitor;
 use crate::rank::Stage;
 use crate::restore::RestoreProgress;
 
@@ -34,6 +35,7 @@ pub(crate) struct Watchdog {
     exchange_time: Duration,
     /// Until then a rank can be blocked by the initialization of another one.
     pub is_job_computing: bool,
+    pub file_copies: FileCopyMonitor,
     pub is_stalled: bool,
     /// The number of workers that the latest `Stalled` has listed.
     reported_peer_count: usize,
@@ -50,6 +52,7 @@ impl Watchdog {
             run_time: Duration::ZERO,
             exchange_time: Duration::ZERO,
             is_job_computing: false,
+            file_copies: FileCopyMonitor::default(),
             is_stalled: false,
             reported_peer_count: 0,
             has_reported_connection: false,
@@ -76,6 +79,8 @@ pub(crate) struct Activity {
     /// With images: whether the rank has waited or polled in MPI at `position`.
     pub has_waited_in_mpi: bool,
     stopped_time: Duration,
+    /// Whether the rank was stopped for too long, and lives only until it has copied its state.
+    is_kill_postponed: bool,
     exited_time: Duration,
     broken_channel: Option<(String, Duration)>,
 }
@@ -142,7 +147,11 @@ impl Worker {
 
     fn observe_rank(&mut self, index: usize, elapsed: Duration) {
         let is_held = self.is_held_by_epoch(index);
-        let is_step_timed = self.watchdog.is_job_computing && !self.is_choosing_cut();
+        let is_needed_for_copy = self.is_needed_for_copy(index);
+        let is_step_timed = self.watchdog.is_job_computing
+            && !self.is_choosing_cut()
+            && !self.watchdog.file_copies.is_any_worker_copying()
+            && !self.checkpoints.was_paused;
         let rank = &mut self.ranks[index];
         let Some(process) = &rank.process else { return };
         let is_awaiting_restore = rank.stage == Stage::Initializing
@@ -178,7 +187,11 @@ impl Worker {
         accumulate(&mut activity.exited_time, has_exited);
         let pids = [process.pid, process.get_rank_pid()];
         let pids = &pids[..if pids[0] == pids[1] { 1 } else { 2 }];
-        let is_stopped = is_idle && !has_exited && pids.iter().copied().any(is_process_stopped);
+        // After a pause the agent itself keeps the ranks stopped until their rollback.
+        let is_stopped = is_idle
+            && !has_exited
+            && (!self.checkpoints.was_paused || is_needed_for_copy)
+            && pids.iter().copied().any(is_process_stopped);
         accumulate(&mut activity.stopped_time, is_stopped);
         if let Some((_, time)) = &mut activity.broken_channel {
             *time += elapsed;
@@ -187,13 +200,23 @@ impl Worker {
 
     fn enforce_timeouts(&mut self, index: usize) {
         let SupervisorConfig { failure_timeout, step_timeout, .. } = self.context.config;
+        let is_needed_for_copy = self.is_needed_for_copy(index);
         let rank = &mut self.ranks[index];
         let (Some(process), activity) = (&mut rank.process, &mut rank.activity) else { return };
         let rollback_timeout =
             (ROLLBACK_TIMEOUT_FACTOR * failure_timeout).min(step_timeout.unwrap_or(Duration::MAX));
         if activity.has_disconnect_timed_out() {
             self.classify_exit(index);
-        } else if activity.stopped_time >= failure_timeout {
+        } else if activity.stopped_time >= failure_timeout && is_needed_for_copy {
+            activity.is_kill_postponed = !self.checkpoints.was_paused;
+            // A stopped wrapper does not delay the copy.
+            if is_process_stopped(process.get_rank_pid()) {
+                self.continue_rank(index);
+            }
+        } else if activity.stopped_time >= failure_timeout
+            || activity.is_kill_postponed && !is_needed_for_copy
+        {
+            activity.is_kill_postponed = false;
             process.kill();
             let description = format!("was stopped for {failure_timeout:?} and has been killed");
             self.fail_rank(index, RankFailureKind::Killed, description);
