@@ -22,9 +22,12 @@ file count as this step's, so the rest of that text stays.
 
 ## Fix
 
-Open. The finder proposes: Make the placeholder one zero byte, which any write overwrites or would leave as a hole; or
-remove it at the first open for writing.
+A placeholder is one zero byte, which any write replaces or would leave as a hole.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `placeholder-text-enters-rewritten-scratch-file`, which is expected to fail.
+Case `placeholder-text-enters-rewritten-scratch-file`.

@@ -21,9 +21,13 @@ only the position at the process's start or at its own close of the duplicate.
 
 ## Fix
 
-Open. The finder proposes: Accept the position at the end of the initialization if only duplicates or children have
-moved it, since the repeated initialization reaches it again; stop only if a step moves it.
+The audit accepts the position of the first checkpoint call, unless the process has read or duplicated descriptor 0 itself, which the preloaded library knows.
+A step that moves the position still stops the job. As before, a step's read from the buffer of an open `/dev/stdin` is not detected.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `regions-refuse-unclosed-dev-stdin`, which is expected to fail.
+Case `regions-refuse-unclosed-dev-stdin`.

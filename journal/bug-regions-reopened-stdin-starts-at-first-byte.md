@@ -20,14 +20,14 @@ bug-regions-refuse-input-from-dev-stdin.md.
 ## Fix
 
 Stdin stays a file, which programs can rewind. An open of `/dev/stdin`, `/dev/fd/N` or `/proc/self/fd/N` that leads to it returns a duplicate
-(`preload/staging/src/descriptors/stdin.rs`). The audit accepts the position at which the process has started, or has closed such a duplicate before
-its first checkpoint call, since no buffer holds bytes then. A step's read is refused, where it used to get the first bytes.
+(`preload/staging/src/descriptors/stdin.rs`). The audit [accepts the position](bug-regions-refuse-unclosed-dev-stdin.md) of
+the first checkpoint call. A step's read is refused, where it used to get the first bytes.
 
 Left: a static program, and `freopen` of `stdin` itself, still start at the first byte.
 
 ## Cost
 
-One `lseek` per process. A wrapper that has read `/dev/stdin` and passes stdin on has no image, as after any other read of it.
+A wrapper that has read `/dev/stdin` and passes stdin on has no image, as after any other read of it.
 
 ## Test
 

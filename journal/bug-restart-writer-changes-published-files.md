@@ -22,13 +22,14 @@ changes as those of a step.
 ## Fix
 
 A redirected stderr leads to the agent's pipe while the writer runs, whose bytes are discarded unless the rank fails. The agent records the first
-state of each small file or link that the writer changes, and `respare_complete_checkpoint` restores it if the new text names the writer's directory in RAM
+state of each small file or link that the writer changes, and `respare_complete_checkpoint` restores it if the new text is only a path in the writer's directory in RAM
 (`regions/restart_pointers.rs`).
 
 Discarding all of the writer's changes was rejected: a writer that flushes buffered records would lose them, and its files are right today. A stop
 would refuse that program too. So only a text that cannot be valid is undone.
 
-Left: the writer's other changes are published, such as a pointer without the directory, or a line that it appends to a log.
+Left: the writer's other changes are published, such as a pointer without the directory, one with further text, or a line that it appends to a log. If several ranks
+write one pointer, one of them can restore another's path.
 
 ## Cost
 

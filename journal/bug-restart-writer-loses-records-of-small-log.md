@@ -23,9 +23,12 @@ unlinked too, and a file that it rewrites with results and the path is reverted.
 
 ## Fix
 
-Open. The finder proposes: Undo only a text that is nothing but paths in that directory (one line), and never a file
-that is still open; keep all else, as before.
+Only a text that is nothing but one path in the writer's directory is undone.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `restart-writer-loses-records-of-small-log`, which is expected to fail.
+Case `restart-writer-loses-records-of-small-log`.

@@ -22,7 +22,6 @@ extern "C" fn start_process(_argument_count: c_int, arguments: StringList) {
     filter::finish_setup();
     has_agent();
     libraries::check_dependencies();
-    descriptors::stdin::record_position();
     reads::start_watching();
     writes::start_logging();
 }

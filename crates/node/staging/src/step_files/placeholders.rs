@@ -18,9 +18,8 @@ use crate::workspace::Workspace;
 
 /// Limits the size of an output record, and the lookups of a seal.
 const MAX_SAVED_PATH_COUNT: usize = 4096;
-/// The read of an empty file would cause no event of inotify.
-const PLACEHOLDER_TEXT: &[u8] =
-    b"respare: the content of this temporary file was lost with its node\n";
+/// The read of an empty file would cause no event of inotify. Any write replaces this byte, or would leave a hole there.
+const PLACEHOLDER_CONTENT: &[u8] = &[0];
 
 impl StepFiles {
     /// Returns the paths that a seal saves.
@@ -51,7 +50,7 @@ impl StepFiles {
                 let result = create_private_directories(parent).and_then(|()| {
                     let mut file =
                         File::options().write(true).create_new(true).mode(0o600).open(path)?;
-                    file.write_all(PLACEHOLDER_TEXT)
+                    file.write_all(PLACEHOLDER_CONTENT)
                 });
                 match result {
                     Err(error) if error.kind() == ErrorKind::AlreadyExists => {}

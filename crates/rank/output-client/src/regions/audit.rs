@@ -3,6 +3,7 @@
 //! An open file counts as state whatever its offset, because a library can keep the real position
 //! and unwritten bytes in memory that is not registered.
 
+use std::ffi::c_int;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::{fs, io, process};
@@ -25,7 +26,7 @@ pub(super) struct Audit {
     is_rust_api: bool,
     /// The working directory at the first checkpoint call, which a restore reaches again.
     working_directory: PathBuf,
-    /// A restore reaches this position in the job's stdin again, and the program has no unread bytes before it.
+    /// That of the job's stdin at the first checkpoint call, which a restore reaches again.
     stdin_position: u64,
 }
 
@@ -37,6 +38,21 @@ fn get_program_path(path: &Path) -> PathBuf {
 pub(super) fn has_child_process() -> bool {
     let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     !matches!(waitid(WaitId::All, options), Err(Errno::CHILD))
+}
+
+/// Returns `false` if only other processes, or opens of `/dev/stdin`, have read descriptor 0.
+fn may_have_buffered_stdin() -> bool {
+    unsafe extern "C" {
+        #[link_name = "stdin"]
+        static STDIN_STREAM: *mut libc::FILE;
+        fn fwide(stream: *mut libc::FILE, mode: c_int) -> c_int;
+    }
+    // SAFETY: the library that stages files defines the function with this signature. It misses the reads of a
+    // wide stream, whose orientation `fwide` only returns.
+    unsafe {
+        let has_read = find_function::<extern "C" fn() -> c_int>(c"respare_staging_has_read_stdin");
+        has_read.is_none_or(|has_read| has_read() != 0) || fwide(STDIN_STREAM, 0) > 0
+    }
 }
 
 /// Returns the type and the offset of a descriptor, which another thread may have closed.
@@ -53,11 +69,9 @@ fn inspect_descriptor(descriptor: &Descriptor) -> Option<(FileType, i64)> {
 
 impl Audit {
     pub fn record_initial_state(is_rust_api: bool) -> io::Result<Self> {
-        // SAFETY: the library that stages files defines the function with this signature.
-        let get_position = unsafe {
-            find_function::<extern "C" fn() -> i64>(c"respare_staging_get_unbuffered_position")
-        };
-        let stdin_position = get_position.map_or(0, |get_position| get_position() as u64);
+        let stdin_position =
+            stdin::is_job_stdin(io::stdin()).then(|| stdin::get_position(io::stdin()));
+        let stdin_position = stdin_position.and_then(Result::ok).unwrap_or(0);
         Ok(Self {
             is_rust_api,
             working_directory: fs::read_link("/proc/self/cwd")?,
@@ -99,7 +113,10 @@ impl Audit {
             let Some((file_type, offset)) = inspect_descriptor(&descriptor) else { continue };
             let is_stdin = descriptor.number == libc::STDIN_FILENO;
             let is_in_use = || match stdin::is_job_stdin(io::stdin()) {
-                true => stdin::get_position(io::stdin()).ok() != Some(self.stdin_position),
+                true => {
+                    stdin::get_position(io::stdin()).ok() != Some(self.stdin_position)
+                        || self.stdin_position > 0 && may_have_buffered_stdin()
+                }
                 false => file_type == FileType::Fifo || offset > 0,
             };
             if is_stdin && is_in_use() {

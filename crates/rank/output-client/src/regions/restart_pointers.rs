@@ -1,4 +1,4 @@
-//! Undoes a restart writer's change of a pointer: a small file or a link that names the writer's directory in RAM.
+//! Undoes a restart writer's change of a pointer: a file or a link that holds only a path in the writer's directory in RAM.
 //!
 //! That path is invalid after the checkpoint. The writer's other changes stay, since they can be buffered results.
 
@@ -83,7 +83,7 @@ pub struct WriterChange {
 }
 
 impl WriterChange {
-    /// Restores the previous state if the writer has replaced it by a text that contains `directory`.
+    /// Restores the previous state if the writer has replaced it by nothing but a path in `directory`.
     pub(super) fn undo_pointer_update(self, directory: &Path) -> io::Result<()> {
         tolerate_other_writer(self.restore_pointer(directory))
     }
@@ -91,9 +91,11 @@ impl WriterChange {
     fn restore_pointer(self, directory: &Path) -> io::Result<()> {
         let (path, directory) = (Path::new(&self.path), directory.as_os_str().as_bytes());
         let Some(state) = PointerState::read(path)? else { return Ok(()) };
-        let (text, previous_text) = (state.get_text(), self.previous_state.get_text());
-        let is_extended = !previous_text.is_empty() && text.starts_with(previous_text);
-        if is_extended || !text.windows(directory.len()).any(|window| window == directory) {
+        let is_pointer =
+            state.get_text().trim_ascii().strip_prefix(directory).is_some_and(|rest| {
+                matches!(rest, [] | [b'/', ..]) && !rest.iter().any(u8::is_ascii_whitespace)
+            });
+        if !is_pointer {
             return Ok(());
         }
         let is_file = |state: &PointerState| matches!(state, PointerState::File { .. });
