@@ -69,7 +69,9 @@ impl DirectoryIdentity {
             return None;
         }
         let (scope, inode) = (Scope::read(link).ok()?, rustix::fs::stat(link).ok()?.st_ino);
-        Some(Self { scope, inode, handle: read_handle(link).ok()? })
+        let handle = read_handle(link).ok()?;
+        // Otherwise only staging has that name, as after a rename that is not published.
+        (read_handle(path).ok()? == handle).then_some(Self { scope, inode, handle })
     }
 
     /// Returns the present name of the directory that had `path` at the cut.

@@ -85,8 +85,7 @@ fn read_leadership() -> (bool, bool) {
     (group == process, session == process)
 }
 
-/// Returns whether the kernel has `path` as the working directory, and not a directory of staging.
-fn is_kernel_directory(path: &Path) -> bool {
+fn is_working_directory(path: &Path) -> bool {
     rustix::process::getcwd(Vec::new()).is_ok_and(|it| it.as_bytes() == path.as_os_str().as_bytes())
 }
 
@@ -101,9 +100,7 @@ impl ProcessAttributes {
             result => result.context("read its working directory")?.into_os_string().into_vec(),
         };
         let path = Path::new(std::ffi::OsStr::from_bytes(&working_directory));
-        let directory_identity = is_kernel_directory(path)
-            .then(|| DirectoryIdentity::capture(".".as_ref(), path, locations))
-            .flatten();
+        let directory_identity = DirectoryIdentity::capture(".".as_ref(), path, locations);
         let limits = (0..RESOURCE_COUNT).map(|it| read_limit(0, it)).collect::<io::Result<_>>();
         let oom_score = ProcFile::read(OOM_SCORE_PATH).context("read its OOM score")?;
         let (is_group_leader, is_session_leader) = read_leadership();
@@ -125,7 +122,7 @@ impl ProcessAttributes {
 
     pub fn restore(&self) -> Result<(), Error> {
         let path = self.get_working_directory();
-        if !is_kernel_directory(path) {
+        if !is_working_directory(path) {
             let identity = self.directory_identity.as_ref();
             let result = identity.map_or(Ok(path.into()), |identity| identity.find_path(path));
             result
