@@ -19,15 +19,18 @@ The arm `(false, Some(_))` of `UnprotectedOutput::get_path` in rank/respare/src/
 
 ## Fix
 
-After `MPI_Finalize`, a request checks the marker in `.respare-create` and then truncates by the file's extended attribute. A rank that has asked in the
-last step sets that attribute before it closes the directory, so a later rank keeps its bytes. Using `truncate_older_file` in all arms was rejected: without extended
-attributes it leaves a marker file beside every shared output.
+After `MPI_Finalize`, a rank that has held `.respare-create` since MPI was active checks the marker there, and then truncates by the file's extended attribute. Any other rank can have
+missed the marker of one that has exited, so it keeps the file.
 
-Left: on a file system with `flock` but without extended attributes, such a request keeps the tail.
+Setting that attribute on every shared file of the last step was tried. It covered all ranks, but left the attribute on the results of ordinary runs, which
+`output-path-derived-and-unlinked` noticed. Using `truncate_older_file` in all arms does the same, or leaves a marker file.
+
+Left: the tail stays without extended attributes, or if the rank's earlier requests were no shared creations. A rank whose first request of all follows `MPI_Finalize` truncates
+what another has written before it in the same step, as it did before.
 
 ## Cost
 
-Counted: one `setxattr` per shared file of the last step.
+None.
 
 ## Test
 

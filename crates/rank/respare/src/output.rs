@@ -79,11 +79,9 @@ impl UnprotectedOutput {
     }
 
     fn close_directories(self) -> Result<()> {
-        // `finish` has counted as a call.
-        let last_call = self.call_count - 1;
         let result = self.shared_appends.into_iter().try_for_each(SharedAppends::close);
         result
-            .and_then(|()| self.shared_creations.close(last_call))
+            .and_then(|()| self.shared_creations.close())
             .map_err(Error::wrap_io("remove the directory of a shared output"))
     }
 

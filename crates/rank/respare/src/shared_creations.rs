@@ -15,11 +15,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use respare_coding::compute_checksum;
-use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, setxattr};
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
 
 use self::run_identity::find_run_id;
 use crate::shared_directory::SharedDirectory;
 
+const DIRECTORY_NAME: &str = ".respare-create";
 const CREATION_ATTRIBUTE: &str = "user.respare.creation";
 /// The file server's latency bounds how long a live rank holds a lock directory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(300);
@@ -97,9 +98,8 @@ fn truncate_with_marker(name: &Path, file: &File, creation: Creation) -> io::Res
 pub(crate) struct SharedCreations {
     /// One per working directory of the program.
     directories: Vec<SharedDirectory>,
-    /// The last checkpoint call with requests, and their absolute paths.
-    last_call: u64,
-    last_paths: Vec<PathBuf>,
+    /// Those among them that it has opened while MPI was active, and so before any rank could exit.
+    early_paths: Vec<PathBuf>,
 }
 
 impl SharedCreations {
@@ -110,7 +110,7 @@ impl SharedCreations {
         call: u64,
         discard_file: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        let path = std::path::absolute(".respare-create")?;
+        let path = std::path::absolute(DIRECTORY_NAME)?;
         if self.directories.iter().all(|directory| directory.path != path) {
             self.directories.push(SharedDirectory::open(&path)?);
         }
@@ -122,15 +122,15 @@ impl SharedCreations {
             return Ok(());
         }
         discard_file()?;
-        if std::mem::replace(&mut self.last_call, call) != call {
-            self.last_paths.clear();
-        }
-        self.last_paths.push(name);
         marker.set_len(call + 1)
     }
 
     /// Removes `name`, unless a rank has asked for it since checkpoint call number `call`.
     pub fn remove_older_file(&mut self, name: &Path, call: u64) -> io::Result<()> {
+        let path = std::path::absolute(DIRECTORY_NAME)?;
+        if !self.early_paths.contains(&path) {
+            self.early_paths.push(path);
+        }
         // A link keeps its target, as it does under an agent.
         self.run_once(name, call, || match fs::canonicalize(name) {
             Ok(target) if target.is_file() => fs::remove_file(target),
@@ -139,11 +139,12 @@ impl SharedCreations {
         })
     }
 
-    /// The same after `MPI_Finalize`, when the rank that has asked first can have exited. Only the attribute
-    /// from [`Self::close`] shows that, so the file stays as it is without extended attributes.
+    /// The same after `MPI_Finalize`. The markers of a rank that has exited remain only if this one has held the
+    /// directory since before, so the file otherwise stays as it is. The attribute serves ranks that have never seen MPI.
     pub fn truncate_after_finalization(&mut self, name: &Path, call: u64) -> io::Result<()> {
+        let has_all_markers = self.early_paths.contains(&std::path::absolute(DIRECTORY_NAME)?);
         self.run_once(name, call, || {
-            let Some(run_id) = find_run_id() else { return Ok(()) };
+            let Some(run_id) = find_run_id().filter(|_| has_all_markers) else { return Ok(()) };
             let file = File::options().write(true).create(true).truncate(false).open(name);
             match file
                 .and_then(|it| truncate_with_attribute(&it, [run_id, call].map(u64::to_be_bytes)))
@@ -154,25 +155,7 @@ impl SharedCreations {
         })
     }
 
-    /// `call` is the number of the program's last checkpoint call.
-    pub fn close(self, call: u64) -> io::Result<()> {
-        let has_requests = self.last_call == call && !self.last_paths.is_empty();
-        if let Some(run_id) = has_requests.then(find_run_id).flatten() {
-            let creation = [run_id, call].map(u64::to_be_bytes);
-            for path in &self.last_paths {
-                let result = setxattr(
-                    path,
-                    CREATION_ATTRIBUTE,
-                    creation.as_flattened(),
-                    XattrFlags::empty(),
-                );
-                match result.map_err(io::Error::from) {
-                    Err(error) if is_unsupported(&error) || error.kind() == ErrorKind::NotFound => {
-                    }
-                    result => result?,
-                }
-            }
-        }
+    pub fn close(self) -> io::Result<()> {
         self.directories.into_iter().try_for_each(SharedDirectory::close)
     }
 }
