@@ -1,6 +1,6 @@
 //! Follows the program's descriptors from their opening to their closing, and moves them to other files.
 
-pub(crate) mod stdin;
+mod stdin;
 
 use core::ffi::{CStr, c_int};
 
@@ -99,6 +99,7 @@ pub(crate) fn track_open(descriptor: c_int, message: &Message, path: &CStr) {
 pub(crate) fn track_duplicate(descriptor: c_int, duplicate: c_int) -> c_int {
     // After vfork, this changes the state of the parent's descriptor, which may need the watch.
     reads::watch_reads(duplicate, true);
+    stdin::note_duplicate(descriptor);
     appends::record_duplicate(duplicate);
     identity::copy_identity(descriptor, duplicate);
     duplicate
@@ -156,7 +157,7 @@ pub(crate) fn close_file(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_
     }
     let close = || {
         appends::record_close(descriptor);
-        stdin::track_close(descriptor, close)
+        close()
     };
     if report_close(descriptor) { close_writable_file(descriptor, close) } else { close() }
 }

@@ -62,6 +62,11 @@ pub(crate) fn watch_reads(descriptor: c_int, is_watched: bool) {
     }
 }
 
+/// Returns `false` if this process has not read through `descriptor`.
+pub(crate) fn may_have_read(descriptor: c_int) -> bool {
+    STATES.get(descriptor as usize).is_none_or(|it| it.load(Relaxed) != WatchState::Unknown as u8)
+}
+
 /// Adds the length and the times of the file `name` in `directory` to `hash`.
 #[inline(never)]
 fn hash_file_status(hash: u64, directory: &[u8], name: &[u8]) -> u64 {
