@@ -21,10 +21,13 @@ one, which it never does. `check_children` (kernel-state/src/children.rs) accept
 
 ## Fix
 
-Open. The finder proposes: let `has_command` use the rule of `check_children`, which also fixes
-command-loop-with-inherited-child-prevents-cuts. Such a rank also keeps one zombie holder per epoch, which nobody reaps
-(also on /work/test-core).
+A child defers a forced cut for only 0.8 s, once until the rank reaps one. An adopted holder therefore delays the first forced
+cut, and no later one.
+
+## Cost
+
+That delay.
 
 ## Test
 
-Case `adopted-holder-prevents-forced-cuts`, which is expected to fail.
+The case `adopted-holder-prevents-forced-cuts`.

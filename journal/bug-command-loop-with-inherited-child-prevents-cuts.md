@@ -20,9 +20,13 @@ cut is never deferred, meets the command, and is refused.
 
 ## Fix
 
-Open. The finder proposes: compare the actual children with the inherited ones, as `check_children`
-(kernel-state/src/children.rs) does.
+Any child defers a forced cut. A rank with an inherited child serves it when it reaps a child, although one remains. Comparing
+the lists of children was not chosen, since that reads `/proc` in a signal handler every 10 ms.
+
+## Cost
+
+The first forced cut of such a rank comes 0.8 s later.
 
 ## Test
 
-Case `command-loop-with-inherited-child-prevents-cuts`, which is expected to fail.
+The case `command-loop-with-inherited-child-prevents-cuts`.
