@@ -15,8 +15,10 @@ use rustix::fs::{Access, CWD, RenameFlags, access, renameat_with};
 use rustix::io::Errno;
 
 use crate::attributes::Attributes;
+use crate::deferred_locks::DeferredLocks;
 use crate::directory::{
-    OutputDirectory, find_metadata, list_directory, remove_file_if_present, report_damage,
+    OutputDirectory, find_metadata, list_directory, read_marker, remove_file_if_present,
+    report_damage,
 };
 use crate::directory_attributes::apply_open_attributes;
 use crate::displaced_files::record_own_tail;
@@ -31,10 +33,12 @@ use crate::name::OutputName;
 use crate::nfs;
 use crate::order::FileTime;
 use crate::other_writers::{has_holder, has_writer, keep_displaced_file, report_conflict};
+use crate::outside_directory_changes::OtherEntries;
 use crate::parallel::{SYNCS_PER_THREAD, process_slices};
 use crate::publisher::reach_fault_point;
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Change, ChangeKind, Content};
+use crate::remote::is_anchor_entry_name;
 use crate::replay::{Replay, Step};
 use crate::revision::{NameRevisions, Revision, index_revisions};
 use crate::sealed_content::{
@@ -58,6 +62,7 @@ pub struct ChangeWriter<'a> {
     /// The last step of the name that the current step changes.
     pub(crate) previous_step: Option<Step<'a>>,
     pub(crate) checked_directories: BTreeSet<OutputName>,
+    pub(crate) deferred_locks: DeferredLocks,
     pub(crate) durability: Durability,
     pub(crate) group_sources: GroupSources,
     /// The complete files that wait for their rename, by name.
@@ -98,6 +103,7 @@ impl<'a> ChangeWriter<'a> {
             group_sources: GroupSources::default(),
             previous_step: None,
             checked_directories,
+            deferred_locks: DeferredLocks::default(),
             durability: Durability::new(directory, epoch_duration)?,
             prepared_paths,
             revisions,
@@ -124,9 +130,12 @@ impl<'a> ChangeWriter<'a> {
         {
             return Ok(false);
         }
+        // A change between these two calls is then seen by both, instead of by neither.
+        let other_entries = OtherEntries::read(self.directory, changes)?;
         if !self.is_legacy {
             self.lock.expire_directory_times(changes)?;
         }
+        self.deferred_locks = DeferredLocks::read(self.directory, epoch)?;
         let (directory, lock, group_sources) = (self.directory, self.lock, &self.group_sources);
         let prepared_paths = process_slices(changes, SYNCS_PER_THREAD, |changes| {
             let mut paths = Vec::new();
@@ -152,7 +161,7 @@ impl<'a> ChangeWriter<'a> {
             None => self.apply_last_versions(epoch, changes)?,
         }
         self.prepared_paths.values().try_for_each(|path| remove_file_if_present(path))?;
-        self.lock.publish_directory_times(changes)?;
+        self.lock.publish_directory_times(changes, &other_entries)?;
         self.directory.write_fingerprints(epoch, changes)?;
         self.durability.sync_directories().map(|()| true)
     }
@@ -509,7 +518,23 @@ impl<'a> ChangeWriter<'a> {
         Ok(self.directory.find_published_metadata(name)?.is_none())
     }
 
-    /// A directory that holds files of which the program knows nothing stays, behind a tombstone.
+    /// Returns whether the published directory `name`, which the program has removed, has another process's entry.
+    fn has_outside_entry(&self, name: &OutputName) -> Result<bool> {
+        for path in list_directory(&self.directory.get_published_path(name))? {
+            let file_name = path.file_name().unwrap_or_default();
+            if !is_anchor_entry_name(file_name)
+                && let Some(child) = OutputName::from_path(&name.as_path().join(file_name))
+                && !self.revisions.contains_key(&child)
+                && read_marker(&self.directory.get_tombstone_path(&child))?.is_none()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// A directory with another process's entry stays, as if that process had created it again. One that only the
+    /// job's own entries keep, such as an open file on NFS, stays behind a tombstone.
     fn remove_entry(&mut self, name: &OutputName, needs_tombstone: bool) -> Result<()> {
         let path = self.directory.get_published_path(name);
         let metadata = self.directory.find_published_metadata(name)?;
@@ -520,7 +545,7 @@ impl<'a> ChangeWriter<'a> {
             this.directory.create_staging_parents(&tombstone)?;
             this.lock.write_marker(name.as_path(), &tombstone)
         };
-        if needs_tombstone || is_kept {
+        if needs_tombstone || is_kept && !self.has_outside_entry(name)? {
             write_tombstone(self)?;
         }
         if is_directory {
@@ -538,7 +563,9 @@ impl<'a> ChangeWriter<'a> {
                 Some(old_file) => self.displace_file(name, &old_file, None, remove)?,
                 // Another process has just created an entry.
                 None if is_directory && !self.lock.remove_empty_directory(&path)? => {
-                    write_tombstone(self)?
+                    if !self.has_outside_entry(name)? {
+                        write_tombstone(self)?
+                    }
                 }
                 None if is_directory => {}
                 None => remove()?,
