@@ -24,20 +24,17 @@ job's own renames. A restore also returns by name, without the directory's ident
 
 ## Fix
 
-The publisher records the inode of a directory that a rank has entered before its publication. If a call starts in that
-working copy and the name has another inode or none, the agent searches the neighbors and then the launch directory for
-2 s, and starts the call there (staging/src/moved_working_directories.rs). If it finds nothing and another directory has
-the name, the job stops.
+Open. One attempt was undone. The publisher recorded, by name, the inode of a directory that a rank had entered before
+its publication. If a call started in a working copy of that name, and the name had another inode, the agent searched
+for the recorded one and started the call there, or stopped the job.
 
-A descriptor that the agent holds was rejected: it could open one only some time after the publication, and the user can
-be faster.
-
-Unpublished changes, directory descriptors and a restore to an epoch from before the rename still use the old name.
-
-## Cost
-
-Counted: one lookup per new directory at its publication, and two per call from such a working directory.
+That passed the case, but a name does not say which of its directories a process is in. A later `fchdir` went to the
+archived directory and overwrote its result, and a program that creates and removes one directory in each cycle ended
+without any change by the user. The record must belong to one creation of the directory, and so must each process's
+working directory. The cases `fchdir-enters-renamed-former-working-directory`,
+`find-in-recreated-working-directory-ends-job` and `recreated-working-directory-ends-job-during-publication` show those
+errors.
 
 ## Test
 
-Case `working-directory-misses-user-rename`.
+Case `working-directory-misses-user-rename`, which is expected to fail.

@@ -98,9 +98,7 @@ impl Workspace {
         located @ LocatedCall { source, target }: &LocatedCall,
         may_use_files: bool,
     ) -> Result<Option<Reply>> {
-        if self.check_copied_link_call(call, located, may_use_files)? {
-            return Ok(Some(Reply::Done));
-        }
+        self.check_copied_link_call(call, located, may_use_files)?;
         let is_write = match *call {
             PathCall::Open { flags, .. } => {
                 is_write_open(flags as i32) && flags as i32 & libc::O_EXCL == 0
