@@ -76,6 +76,8 @@ pub struct Checker<'a> {
     /// The time of the last fault, and of the last change of a member.
     faulted_at: Option<Time>,
     reconfigured_at: Time,
+    /// The commits since that change and since the recovery from the last fault.
+    steady_commit_count: u32,
     /// For each worker, the generations in which one of its ranks has failed.
     failed_generations: BTreeMap<Incarnation, BTreeSet<Generation>>,
     /// The hosts with a fault of their own, which outlasts their agents.
@@ -117,6 +119,7 @@ impl<'a> Checker<'a> {
             delayed_until: 0,
             faulted_at: None,
             reconfigured_at: 0,
+            steady_commit_count: 0,
             failed_generations: BTreeMap::new(),
             faulty_hosts: BTreeSet::new(),
             last_resort_workers: BTreeSet::new(),
