@@ -94,6 +94,8 @@ pub enum Mark {
     TakenOverWithoutParityNode,
     LaunchWithLearnersCancelled,
     MemberRelocated,
+    /// An open bug; see journal/bug-write-errors-of-site-fence-healthy-worker.md.
+    HealthyWriterReplaced,
     // Those of `Focus::Outages`.
     WaitedForNetwork,
     WaitedForFileSystemErrors,

@@ -42,6 +42,8 @@ pub enum Focus {
     Drain,
     /// Faults while later launches take the job over, and cancellations of those.
     TakeOver,
+    /// The same with steps of up to 20 failure timeouts.
+    LongStepTakeOver,
     /// Hosts with their own addresses, whose replacements bring a stripe's members together.
     Neighbors,
     /// Starts without a shared directory, with enough late agents for a second group.
@@ -94,6 +96,8 @@ pub struct Scenario {
     pub(crate) has_host_faults: bool,
     /// Whether each host has its own IP address.
     pub(crate) has_host_addresses: bool,
+    /// Whether a step is longer than the failure timeout.
+    pub(crate) has_long_steps: bool,
     /// No fault starts after this time.
     pub(crate) fault_deadline: Time,
     pub(crate) mean_fault_interval: Time,
@@ -170,6 +174,7 @@ impl Scenario {
             launches: Vec::new(),
             has_host_faults: focus == Focus::Outages,
             has_host_addresses: focus == Focus::Neighbors,
+            has_long_steps: false,
             mean_fault_interval: TIMEOUT / 4
                 + choose_time(random, (2 * run_time).min(24 * TIMEOUT)),
             triggers,
@@ -306,6 +311,14 @@ impl Scenario {
                 return self;
             }
             Focus::TakeOver => return self.add_launches(random),
+            Focus::LongStepTakeOver => {
+                self = self.add_launches(random);
+                self.program.step_count = random.u64(8..24);
+                self.program.step_time = TIMEOUT + choose_time(random, 19 * TIMEOUT);
+                self.fault_deadline += 4 * self.program.step_time;
+                self.has_long_steps = true;
+                return self;
+            }
             Focus::End => vec![RanksFinished, JobEnded],
         };
         self.profile = Profile::WithinTolerance;

@@ -135,6 +135,11 @@ fn a_take_over_survives_faults_on_both_sides_and_its_cancellation() {
 }
 
 #[test]
+fn a_take_over_waits_for_at_most_two_epochs_of_a_program_with_long_steps() {
+    check_scenario(run_schedules(1..60, Focus::LongStepTakeOver), Mark::JobTakenOver);
+}
+
+#[test]
 fn a_job_without_spares_stays_protected_and_waits_for_requested_nodes() {
     check_scenario(run_schedules(1..300, Focus::NoSpares), Mark::ParityNodeChangedStripe);
     check_scenario(run_schedules(300..600, Focus::NoSpares), Mark::AwaitedReplacementJoined);
@@ -152,4 +157,12 @@ fn a_faulty_host_is_replaced_and_an_outage_is_outlasted() {
     let counts =
         summary.coverage.get_counts().skip_while(|&(mark, _)| mark != Mark::WaitedForNetwork);
     assert_eq!(Vec::from_iter(counts.filter(|&(_, count)| count == 0)), []);
+}
+
+/// An expected failure: journal/bug-write-errors-of-site-fence-healthy-worker.md.
+#[test]
+#[should_panic(expected = "a healthy worker is fenced")]
+fn write_errors_of_all_hosts_fence_no_worker() {
+    let summary = run_schedules(1..300, Focus::Outages);
+    assert!(!has_mark(&summary, Mark::HealthyWriterReplaced), "a healthy worker is fenced");
 }

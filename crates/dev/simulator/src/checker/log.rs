@@ -18,6 +18,8 @@ use crate::{HostIndex, Mark, TIMEOUT, Time};
 const COMPACTED_INDEX: u64 = 520;
 /// The time in which the job must have dealt with a fault.
 const RECOVERY_TIMEOUT: Time = 20 * TIMEOUT;
+/// A take-over waits for the epoch that is open and for its own. Each of these waits for a step.
+const TAKE_OVER_COMMIT_COUNT: u32 = 2;
 
 impl Checker<'_> {
     /// Checks and records `state`, which the node on `host` is the first to have applied.
@@ -35,9 +37,9 @@ impl Checker<'_> {
         match &previous {
             Some(previous) => {
                 if previous.members != state.members {
-                    self.reconfigured_at = context.now;
+                    (self.reconfigured_at, self.steady_commit_count) = (context.now, 0);
                 }
-                self.check_fencing(hosts, previous, state);
+                self.check_fencing(context, hosts, previous, state);
                 self.record_last_resorts(previous, state);
                 self.check_program_failure(state);
                 check_take_over(previous, state);
@@ -67,7 +69,13 @@ impl Checker<'_> {
         }
     }
 
-    fn check_fencing(&mut self, hosts: &[Host], previous: &JobState, state: &JobState) {
+    fn check_fencing(
+        &mut self,
+        context: &mut Context,
+        hosts: &[Host],
+        previous: &JobState,
+        state: &JobState,
+    ) {
         assert!(
             previous.fenced.keys().all(|fenced| !state.members.contains_key(fenced)),
             "P4: a fenced incarnation is a member again"
@@ -95,11 +103,19 @@ impl Checker<'_> {
                 || self.last_resort_workers.contains(&incarnation)
                 || self.tolerance.was_impaired(incarnation);
             if !is_justified {
+                let has_write_errors = previous
+                    .outage
+                    .as_ref()
+                    .is_some_and(|outage| outage.cause == OutageCause::FileSystemErrors)
+                    || state.index > previous.index + 1;
                 assert!(
-                    self.trial_fence_count > 0,
+                    self.trial_fence_count > 0
+                        && has_write_errors
+                        && previous.get_worker_index(incarnation).is_some(),
                     "liveness: host {host} is fenced without a fault"
                 );
                 self.trial_fence_count -= 1;
+                context.record_mark(Mark::HealthyWriterReplaced, host);
             }
         }
     }
@@ -192,9 +208,11 @@ impl Checker<'_> {
                 || now < self.reconfigured_at + RECOVERY_TIMEOUT,
             "liveness: the redundancy is not restored although a spare is available"
         );
+        self.steady_commit_count = if elapsed == 0 { 0 } else { self.steady_commit_count + 1 };
         assert!(
             elapsed == 0
                 || now < self.reconfigured_at + RECOVERY_TIMEOUT
+                || scenario.has_long_steps && self.steady_commit_count <= TAKE_OVER_COMMIT_COUNT
                 || self.tolerance.has_permanent_impairment()
                 || !has_waiting_launch(state),
             "liveness: a launch with all its nodes does not take the job over"

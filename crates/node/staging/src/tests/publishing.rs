@@ -434,10 +434,7 @@ fn next_command_completes_a_file_that_is_several_versions_behind() {
                     fs::File::open(&path).unwrap().set_modified(old_time).unwrap();
                     loss_count += 1;
                     complete_last_publication(&scenario.directory.root).unwrap();
-                    for name in ["other", "sub/first"] {
-                        let content = fs::read(scenario.directory.root.join(name)).unwrap();
-                        assert_eq!(content, scenario.expected_trees[0][Path::new(name)], "{name}");
-                    }
+                    scenario.assert_files_published();
                 }
                 _ => {}
             }

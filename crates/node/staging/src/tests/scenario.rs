@@ -338,6 +338,16 @@ impl Scenario {
         self.published_epoch = Epoch(self.records.len() as u64);
     }
 
+    /// Omits the stdout log. A scenario does not call `prepare_stdout`, so no later command can complete it.
+    #[track_caller]
+    pub fn assert_files_published(&self) {
+        let mut actual = read_tree(&self.directory.root);
+        let mut expected = self.expected_trees.last().unwrap().clone();
+        actual.remove(Path::new(LOG_NAME));
+        expected.remove(Path::new(LOG_NAME));
+        assert_eq!(actual, expected);
+    }
+
     #[track_caller]
     pub fn assert_all_published(&self) {
         let (actual, expected) =

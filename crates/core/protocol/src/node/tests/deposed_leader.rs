@@ -39,3 +39,13 @@ fn a_leader_that_receives_nothing_is_cut_off_after_the_failure_timeout() {
         }
     }
 }
+
+#[test]
+fn the_lease_of_a_leader_that_cannot_send_expires_within_the_failure_timeout() {
+    for step_count in 300..350 {
+        let mut group = start_group(step_count);
+        assert!(group.nodes[0].get_lease().expires_at > group.now, "step_count={step_count}");
+        (0..100).for_each(|_| group.advance_nodes(5, |sender, _| sender != 0));
+        assert!(group.nodes[0].get_lease().expires_at <= group.now, "step_count={step_count}");
+    }
+}

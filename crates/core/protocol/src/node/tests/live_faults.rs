@@ -99,7 +99,9 @@ fn the_last_worker_to_recover_from_an_outage_is_replaced_only_after_the_settling
         group.set_ports([worker], !does_port_return);
         group.run_for(6 * TIMEOUT);
         let state = group.get_state();
-        assert!(state.generation > Generation(0) && state.outage.is_none());
+        // One restart ends the outage, and another follows the replacement.
+        assert_eq!(state.generation, if does_port_return { Generation(1) } else { Generation(2) });
+        assert!(state.outage.is_none());
         assert_eq!(state.fenced.len(), usize::from(!does_port_return));
     }
 }
