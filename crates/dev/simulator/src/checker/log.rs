@@ -106,8 +106,7 @@ impl Checker<'_> {
                 let has_write_errors = previous
                     .outage
                     .as_ref()
-                    .is_some_and(|outage| outage.cause == OutageCause::FileSystemErrors)
-                    || state.index > previous.index + 1;
+                    .is_some_and(|outage| outage.cause == OutageCause::FileSystemErrors);
                 assert!(
                     self.trial_fence_count > 0
                         && has_write_errors
