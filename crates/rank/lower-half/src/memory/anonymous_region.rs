@@ -145,6 +145,27 @@ mod tests {
     use super::super::maps::PageMap;
     use super::*;
 
+    /// `finish` would release the excess, so this checks the pages without it.
+    #[test]
+    fn partial_blocks_get_no_huge_pages() {
+        const BLOCK_PAGE_COUNT: usize = HUGE_PAGE_BYTES / PAGE_BYTES;
+        let has_only_written_pages = |start: usize| {
+            let range = start..start + 8 * HUGE_PAGE_BYTES;
+            map_range(&range, PROT_READ | PROT_WRITE, FLAGS, None).unwrap();
+            advise_range(&range, libc::MADV_HUGEPAGE);
+            let extents = [0..700, 1900..2000, 2600..6 * BLOCK_PAGE_COUNT]
+                .map(|pages| start + pages.start * PAGE_BYTES..start + pages.end * PAGE_BYTES);
+            // SAFETY: the extents are new and writable.
+            unsafe {
+                exclude_partial_blocks(&extents);
+                extents.iter().for_each(|it| (it.start as *mut u8).write_bytes(1, it.len()));
+            }
+            PageMap::open().unwrap().classify_pages(range).unwrap().private_pages == extents
+        };
+        // A fault that allocates a huge page does so in every mapping. `khugepaged` only collapses some.
+        assert!((0..8).any(|index| has_only_written_pages((7 << 40) + (index << 30))));
+    }
+
     #[test]
     fn region_has_only_its_saved_pages_and_merges_again() {
         const WRITABLE: i32 = PROT_READ | PROT_WRITE;
