@@ -2,19 +2,21 @@
 //! directory. `origins` does the same for regular files.
 //!
 //! The marker `KEY.published` has the epoch from which on the working copy has a published twin. The
-//! flag `KEY.unsealed-mode` says that the program has changed the attributes of a directory since then.
+//! marker `KEY.unsealed-mode` has the attributes of a directory before the program's first change of them since then.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
 use respare_output_client::protocol::PathCall;
-use respare_publisher::attributes::copy_inherited_attributes;
+use respare_publisher::attributes::{Attributes, copy_inherited_attributes};
 use respare_publisher::directory::{
-    list_directory, read_marker, read_number_marker, remove_file_if_present,
+    OWNER_PERMISSIONS, list_directory, read_marker, read_number_marker, remove_file_if_present,
 };
 use respare_publisher::error::{IoContext, IoTolerance, Result};
 use respare_publisher::name::OutputName;
+use respare_publisher::nfs;
 use respare_publisher::publishing_lock::PublishingLock;
 use respare_types::Epoch;
 
@@ -29,7 +31,15 @@ const NON_OWNER_BITS: u32 = libc::S_ISGID | libc::S_ISVTX | 0o077;
 impl Workspace {
     /// Call it before the program changes the attributes of the directory `name`.
     pub fn mark_unsealed_mode(&self, name: &OutputName) -> Result<()> {
-        self.create_marker(&self.get_marker_path(name, UNSEALED_MODE_SUFFIX), "true")
+        let Some(copy) = self.find_staged(name)? else { return Ok(()) };
+        let value = Attributes::from_metadata(&copy.metadata).format();
+        self.create_marker(&self.get_marker_path(name, UNSEALED_MODE_SUFFIX), value)
+    }
+
+    /// Returns the attributes that the program has changed, which include those that another process had set.
+    pub fn read_replaced_attributes(&self, name: &OutputName) -> Result<Option<Attributes>> {
+        let value = read_marker(&self.get_marker_path(name, UNSEALED_MODE_SUFFIX))?;
+        Ok(value.and_then(|value| Attributes::parse(value.to_str()?)))
     }
 
     /// Gives the working copy of the directory `name` the permissions and the group that another process has set.
@@ -38,27 +48,64 @@ impl Workspace {
             (copy.metadata.mode() ^ twin.metadata.mode()) & NON_OWNER_BITS
         };
         let find_outdated_copy = || {
-            let entries = self.find_staged(name)?.zip(self.find_published(name)?);
-            Result::Ok(entries.filter(|(copy, twin)| {
-                copy.metadata.is_dir()
-                    && twin.metadata.is_dir()
-                    && (get_changed_bits(copy, twin) != 0
-                        || copy.metadata.gid() != twin.metadata.gid())
-            }))
+            let Some(copy) = self.find_staged(name)?.filter(|it| it.metadata.is_dir()) else {
+                return Ok(None);
+            };
+            let Some(twin) = self.find_published(name)?.filter(|it| it.metadata.is_dir()) else {
+                return Ok(None);
+            };
+            let is_outdated = get_changed_bits(&copy, &twin) != 0
+                || copy.metadata.gid() != twin.metadata.gid()
+                || twin.metadata.mode() & OWNER_PERMISSIONS != OWNER_PERMISSIONS
+                || self.has_directory_mode(name)?;
+            Result::Ok(is_outdated.then_some((copy, twin)))
         };
         // The publication may have ended since the first lookup.
         if find_outdated_copy()?.is_some()
-            && let Some(epoch) = read_number_marker(&self.get_marker_path(name, PUBLISHED_SUFFIX))?
-            && PublishingLock::peek_progress(&self.directory)? >= Epoch(epoch)
+            && read_marker(&self.get_marker_path(name, PUBLISHED_SUFFIX))?.is_some()
+            && !self.has_unpublished_attributes(name)?
             && let Some((copy, twin)) = find_outdated_copy()?
-            && read_marker(&self.get_marker_path(name, UNSEALED_MODE_SUFFIX))?.is_none()
         {
             let mode = copy.metadata.mode() ^ get_changed_bits(&copy, &twin);
-            copy_inherited_attributes(&twin.path, &copy.path);
-            fs::set_permissions(&copy.path, fs::Permissions::from_mode(mode))
-                .context("change", &copy.path)?;
+            if mode != copy.metadata.mode() || copy.metadata.gid() != twin.metadata.gid() {
+                copy_inherited_attributes(&twin.path, &copy.path);
+                fs::set_permissions(&copy.path, fs::Permissions::from_mode(mode))
+                    .context("change", &copy.path)?;
+            }
+            let copy = self.find_staged(name)?.unwrap_or(copy);
+            self.refresh_owner_permissions(name, &copy, &twin)?;
         }
         Ok(())
+    }
+
+    /// Returns whether the program has changed the attributes of the directory `name`, and that is not published.
+    pub fn has_unpublished_attributes(&self, name: &OutputName) -> Result<bool> {
+        let epoch = read_number_marker(&self.get_marker_path(name, PUBLISHED_SUFFIX))?;
+        Ok(PublishingLock::peek_progress(&self.directory)? < Epoch(epoch.unwrap_or(0))
+            || read_marker(&self.get_marker_path(name, UNSEALED_MODE_SUFFIX))?.is_some())
+    }
+
+    /// Returns an ancestor of `names` that was published as a directory, and is now another kind of entry.
+    pub fn find_replaced_ancestor<'a>(
+        &self,
+        names: impl Iterator<Item = &'a OutputName>,
+    ) -> Result<Option<OutputName>> {
+        let paths = BTreeSet::from_iter(names.flat_map(|name| name.as_path().ancestors().skip(1)));
+        for name in paths.into_iter().filter_map(OutputName::from_path).filter(|it| !it.is_root()) {
+            let is_replaced =
+                || Result::Ok(self.find_published(&name)?.is_some_and(|it| !it.metadata.is_dir()));
+            // The publication may have ended since the first lookup.
+            if is_replaced()?
+                && self.find_staged(&name)?.is_some_and(|copy| copy.metadata.is_dir())
+                && let Some(epoch) =
+                    read_number_marker(&self.get_marker_path(&name, PUBLISHED_SUFFIX))?
+                && PublishingLock::peek_progress(&self.directory)? >= Epoch(epoch)
+                && is_replaced()?
+            {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
     }
 
     /// Lets `call` see what other processes have done to the directory that it lists or changes. It has found
@@ -74,17 +121,21 @@ impl Workspace {
                 (flags as i32 & libc::O_PATH == 0, flags as i32 & libc::O_CREAT != 0)
             }
             PathCall::Rename { .. } | PathCall::RemoveDirectory { .. } => (true, false),
-            _ => (false, is_change(call)),
+            _ => (false, false),
         };
+        // A new entry inherits from the working copy of its parent, which must also be writable.
+        let changes_entry = match call {
+            PathCall::Open { .. } => is_creation && entry.is_none(),
+            call => is_change(call),
+        };
+        if let Some(parent) = name.get_parent().filter(|it| changes_entry && !it.is_root()) {
+            self.refresh_directory_mode(&parent)?;
+        }
         match entry {
             Some(entry) if is_listing && entry.metadata.is_dir() => {
-                self.evict_removed_entries(name)
+                self.evict_removed_entries(name)?;
+                self.reveal_recreated_entries(name)
             }
-            // A new entry inherits from the working copy of its parent.
-            None if is_creation => match name.get_parent().filter(|parent| !parent.is_root()) {
-                Some(parent) => self.refresh_directory_mode(&parent),
-                None => Ok(()),
-            },
             _ => Ok(()),
         }
     }
@@ -112,6 +163,37 @@ impl Workspace {
         Ok(())
     }
 
+    /// Lets a listing of the directory `name` have the entries that another process has created under a name that
+    /// the program has removed.
+    pub fn reveal_recreated_entries(&self, name: &OutputName) -> Result<()> {
+        // A removal gives the parent a working copy.
+        if self.find_staged(name)?.is_none() {
+            return Ok(());
+        }
+        let mut children = Vec::new();
+        for lower in [self.find_published(name)?, self.find_input(name)?].into_iter().flatten() {
+            let paths =
+                if lower.metadata.is_dir() { list_directory(&lower.path)? } else { Vec::new() };
+            let paths =
+                paths.iter().filter_map(|path| Some(name.as_path().join(path.file_name()?)));
+            children.extend(paths.filter_map(|path| OutputName::from_path(&path)));
+        }
+        let find_removed = |child| Ok(self.read_whiteout(&child)?.map(|_| child));
+        let removed = nfs::run_in_snapshot(|| {
+            children
+                .into_iter()
+                .map(find_removed)
+                .filter_map(Result::transpose)
+                .collect::<Result<Vec<_>>>()
+        })?;
+        for child in removed {
+            if self.find_staged(&child)?.is_none() && !self.reveal_recreated_entry(&child)? {
+                self.refresh_entry(&child, None, false)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Records that the link or directory `name` is as its working copy once `epoch` is published.
     pub fn write_published_marker(&self, name: &OutputName, epoch: Epoch) -> Result<()> {
         self.replace_marker(&self.get_marker_path(name, PUBLISHED_SUFFIX), epoch.to_string())?;
@@ -129,9 +211,12 @@ impl Workspace {
     /// Like [`Self::find_entry`], without an outdated link or directory. The publisher leaves the entry alone
     /// from now on, so a call can use it.
     pub fn find_current_entry(&self, name: &OutputName) -> Result<Option<Entry>> {
-        let entry = match self.find_entry(name)? {
+        let entry = match self.find_staged(name)? {
             Some(entry) if self.evict_outdated_entry(name, &entry)? => self.find_entry(name)?,
-            entry => entry,
+            Some(entry) => Some(entry),
+            None if self.read_whiteout(name)?.is_none() => self.find_lower(name)?,
+            None if self.reveal_recreated_entry(name)? => self.find_entry(name)?,
+            None => None,
         };
         let is_directory = entry.as_ref().is_some_and(|entry| entry.metadata.is_dir());
         match !is_directory && self.claim_sealed_copy(name, entry.as_ref())? {
