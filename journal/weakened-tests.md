@@ -16,7 +16,7 @@ unless its reason gives a run. Runs of the simulator start at seed 1.
 | Simulator, retry of an aborted epoch | Not checked across a rollback in the same transition (3b24fe8c) | As strict | A rollback in its own transition has always ended that deadline. Without the exception, 4,400 schedules had no violation. |
 | Simulator, outages | Share a budget of 5/9 of the timeout (3b24fe8c); a seventh more for the recovery from write errors (e8c671fc) | Weaker, open with a test | With 3/4 for each, 1 of 1,500 schedules fails by [the bug that adds outages up](bug-short-file-system-outages-add-up.md); restore the budget with its fix. Without the seventh, 1,500 schedules had no violation. It stays, since only a delayed restart can find that such errors have ended. |
 | Simulator, end during an outage | Accepts both in one transition (c073c656) | As strict | It needs SIGTERM or the timeout of a permanent outage, and the injector sends SIGTERM only in such an outage. |
-| Simulator, tolerance in a handover | Accepts a stop without a majority of the previous voters (3ff4704c, a0fca928) | Design | Joint consensus needs that majority, as the guarantees say. Requiring more than m failures as well gave no violation in 1,900 schedules. `drained-voters-still-needed-after-fence-event` tests the end of that time. |
+| Simulator, tolerance in a handover | Accepts a stop without a majority of the previous voters (3ff4704c, a0fca928) | Design | Joint consensus needs that majority, as the guarantees say. Requiring more than m failures as well gave no violation in 1,900 schedules, nor did counting only the broken links of those voters in 8,000; neither is adopted. `drained-voters-still-needed-after-fence-event` tests the end of that time. |
 | Simulator and harness, too few nodes | Accept status 3; a broken link and a replaced voter count (66209e2a, 9ccc6123) | Design | With parity on the workers, a job can run out of nodes within m failures, a broken link costs a node, and a lost vote weakens the quorum. Without the last two counts, 4,400 schedules had no violation. |
 | Simulator, shard retention | One damaged record excuses a node's pieces (66209e2a) | Design | A node drops all of them, and that counts as the one failure that a damaged shard has always been. |
 | Simulator, refused start | Accepted under constant partitions (97825582) | As strict | Only if too few hosts had two failure timeouts of contact in the whole timeout. No protocol can start then. |
@@ -25,7 +25,7 @@ unless its reason gives a run. Runs of the simulator start at seed 1.
 | `second-mount-epochs-grow-without-bound` | 20 epochs in 50 s instead of 10 in 12 s (0c843f44, ac8c917e) | As strict | The bug multiplies each epoch's time, so twice the epochs exceed any such timeout. |
 | `removed_file_refuses_cuts` | Also accepts a success (97825582) | As strict | Only if two epochs preceded the refusal, for which the manual promises a warning. It also forbids an epoch after a refusal now. |
 | `long_step_of_one_rank_is_no_hang` | Its successor requires one rollback (66209e2a) | Design | A silent rank counts as hung once. The result must still equal that of `mpiexec`, and the known issues list what the rollback repeats. |
-| `stalls.rs`, `eager_senders.c` | One library for each stall (133c16d6); a state left the loop (8b4422d1) | Weaker; the loop is restored, the libraries are not | STALLS |
+| `stalls.rs`, `eager_senders.c` | One library for each stall (133c16d6); a state left the loop (8b4422d1) | Weaker; the loop is restored, the libraries are not | The libraries would add 28 tests with polling ranks, and there was no time to repeat those under load. |
 | `interruption-during-recovery-loses-saved-stdout` | No forced cuts (66209e2a) | Design | A forced cut between a file and its line is a right state, which the exact comparison would reject. |
 | `kill_with_the_final_output_half_published` | Writes its files after `MPI_Finalize` (eaa786e5) | As strict | Only so are they all in the final epoch, which is its subject. |
 | Reference runs | A barrier for Intel MPI; three fixed results (dc07c5db, 0f2a4f42) | As strict | The runs under respare and the expected values are the same. |
@@ -41,10 +41,10 @@ unless its reason gives a run. Runs of the simulator start at seed 1.
 | All cases with kills | Wait at gates (fa8f674b, 9ab52f06, a97d4d38, db6fe349, 01ca28b8) | Design | A gate is 30 steps after the awaited step, so it matters only in a run that could have ended before its kill. Such a run [can miss a bug](test-gates.md#open). `mpi-tests` and the harness have no gates. |
 | Tests in guests | One CPU and an instruction clock (5d936261, 0fade27a, f0cecf9c, 97825582) | Weaker, not restored | Four CPUs failed under the host's load. Nobody has checked that the tests of `respare-site` still find [their bugs](test-guests.md). |
 | `disk-full-status-zero`, `full-disk-names-no-unpublished-directory`, `namespace_cluster.py` | Longer timeouts (66209e2a, 7033aacc) | Design | A job now waits for a full disk. The third timeout is that of the reference run. |
-| `shared-pages-survive-node-losses` | A sixth host (fe241c6f) | SIXTH |
+| `shared-pages-survive-node-losses` | A sixth host (fe241c6f) | Weaker, restored | With five hosts, the second lost worker finds no spare. It passes. |
 | The test runner | Exclusive CPUs; `thousand-ranks-save-no-epoch` may fail (bb28c2d0, 66c3f4d8, 97825582) | As strict; the second weaker, open | No assertion has changed. For the second, see the next table. |
 | `next_command_completes_a_file_that_is_several_versions_behind` | Compares two files instead of the tree (1294a62c) | Weaker, restored | It compares all but the stdout log, which its scenario does not prepare. |
-| `nfs-fenced-rename-removes-open-file` | Compares one file instead of the directory (e0fc6ded) | NFSRENAME |
+| `nfs-fenced-rename-removes-open-file` | Compares one file instead of the directory (e0fc6ded) | Weaker, not restored | It would miss a leftover file. There was no time to repeat it in its guest. |
 | `tail_prints_unsaved_stdout_and_marks_a_rollback` | Allowed further markers (85020511) | Weaker, restored | It passes. |
 | `slurm-rank-environment-differs-from-srun` | Ignored all variables of MPI and PMI; `srun --whole` (e9f49ea4) | Weaker, restored | It ignores only those of the process manager, and exports two others. The manual names `--whole`. |
 | `verify-fails-elapsed-whole-seconds` | Passes `--trust-labels` (57802e18) | Design | By default, `verify` no longer guesses that a changed number is a timing. |
@@ -60,7 +60,8 @@ unless its reason gives a run. Runs of the simulator start at seed 1.
 With steps of up to 20 failure timeouts, 170 of 600 schedules violated "a launch with all its nodes does not take the job over". In the three
 traces that were read, the check fired at the commit of the epoch that the take-over has to wait for: its limit of 20 failure timeouts is
 about one step. With long steps, the checker now allows two commits instead, the open epoch and the take-over's own, and the job's deadline
-includes the step time. The limits of all other schedules are the same. LONGRESULT
+includes the step time. The limits of all other schedules are the same. 150 schedules then had no violation. With a coordinator that
+never starts the handover, 43 of 59 violate the new check.
 
 ## Intermittent tests
 

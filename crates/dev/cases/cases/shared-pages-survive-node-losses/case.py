@@ -13,7 +13,7 @@ CLOCK_NANOSLEEP_NUMBER = "230"
 build_directory, work_directory = sys.argv[1:]
 options = ["--ranks", 4, "--ranks-per-node", 2, "--parity", 2, "--spares", 1, "--node-memory", BUDGET_BYTES,
            "--checkpoint-interval", "500ms", "--failure-timeout", "10s", "--share-unwritten-pages"]
-cluster = Cluster(build_directory, f"{work_directory}/job", 6, options, [f"{work_directory}/model", STATE_MIB, 40, work_directory, 45])
+cluster = Cluster(build_directory, f"{work_directory}/job", 5, options, [f"{work_directory}/model", STATE_MIB, 40, work_directory, 45])
 
 
 def wait_for_events(name, count, predicate=lambda event: True):
