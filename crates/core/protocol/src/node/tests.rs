@@ -1,5 +1,6 @@
 //! Races that are too rare for the simulator's fixed schedules, played message by message.
 
+mod admission;
 mod deposed_leader;
 mod group;
 mod live_faults;
@@ -73,6 +74,7 @@ fn create_config() -> NodeConfig {
         memory_budget_bytes: u64::MAX,
         stop_signal: None,
         spare_timeout: None,
+        needs_exclusive_lease: false,
         cpu_cost_factor: 0.0,
     }
 }
