@@ -14,9 +14,9 @@ unless its reason gives a run. Runs of the simulator start at seed 1.
 | Simulator, "fenced without a fault" | One excuse per outage with write errors (2830d4e7), and one for repeated rank failures (40e3db60) | Weaker, narrowed; an open bug | The second is the promised replacement. The first covered any node at any later time, and now only a worker during such an outage. Without it, 90 of 1,500 schedules fail: [the bug](bug-write-errors-of-site-fence-healthy-worker.md). |
 | The same check | Excuses the second fence of a faulty host (ba6ef782, b127c1bf) | As strict | The host has an injected, permanent fault. The job cannot avoid a node that it has never seen fail, and the check still rejects a marked node that is preferred to a healthy one. |
 | Simulator, retry of an aborted epoch | Not checked across a rollback in the same transition (3b24fe8c) | As strict | A rollback in its own transition has always ended that deadline. Without the exception, 4,400 schedules had no violation. |
-| Simulator, outages | Share a budget of 5/9 of the timeout (3b24fe8c); a seventh more for the recovery from write errors (e8c671fc) | Weaker, open with a test | With 3/4 for each, 1 of 1,500 schedules fails by [the bug that adds outages up](bug-short-file-system-outages-add-up.md); restore the budget with its fix. Without the seventh, 1,500 schedules had no violation. It stays, since only a delayed restart can find that such errors have ended. |
+| Simulator, outages | Share a budget of 5/9 of the timeout (3b24fe8c); a seventh more for the recovery from write errors (e8c671fc) | Weaker, not restored | With 3/4 for each, 1 of 1,500 schedules ended by the timeout, before the fix of [the bug that adds outages up](bug-short-file-system-outages-add-up.md). Only errors that the probe misses should still share the budget. Without the seventh, 1,500 schedules had no violation. It stays, since only a delayed restart can find that such errors have ended. |
 | Simulator, end during an outage | Accepts both in one transition (c073c656) | As strict | It needs SIGTERM or the timeout of a permanent outage, and the injector sends SIGTERM only in such an outage. |
-| Simulator, tolerance in a handover | Accepts a stop without a majority of the previous voters (3ff4704c, a0fca928) | Design | Joint consensus needs that majority, as the guarantees say. Requiring more than m failures as well gave no violation in 1,900 schedules, nor did counting only the broken links of those voters in 8,000; neither is adopted. `drained-voters-still-needed-after-fence-event` tests the end of that time. |
+| Simulator, tolerance in a handover | Accepts a stop without a majority of the previous voters (3ff4704c, a0fca928) | Design | Joint consensus needs that majority, as the guarantees say. Requiring more than m failures as well gave no violation in 1,900 schedules, nor did counting only the broken links of those voters in 8,000; neither is adopted. The case `drained-voters-still-needed-after-fence-event` tests the end of that time. |
 | Simulator and harness, too few nodes | Accept status 3; a broken link and a replaced voter count (66209e2a, 9ccc6123) | Design | With parity on the workers, a job can run out of nodes within m failures, a broken link costs a node, and a lost vote weakens the quorum. Without the last two counts, 4,400 schedules had no violation. |
 | Simulator, shard retention | One damaged record excuses a node's pieces (66209e2a) | Design | A node drops all of them, and that counts as the one failure that a damaged shard has always been. |
 | Simulator, refused start | Accepted under constant partitions (97825582) | As strict | Only if too few hosts had two failure timeouts of contact in the whole timeout. No protocol can start then. |
@@ -45,7 +45,7 @@ unless its reason gives a run. Runs of the simulator start at seed 1.
 | The test runner | Exclusive CPUs; `thousand-ranks-save-no-epoch` may fail (bb28c2d0, 66c3f4d8, 97825582) | As strict; the second weaker, open | No assertion has changed. For the second, see the next table. |
 | `next_command_completes_a_file_that_is_several_versions_behind` | Compares two files instead of the tree (1294a62c) | Weaker, restored | It compares all but the stdout log, which its scenario does not prepare. |
 | `nfs-fenced-rename-removes-open-file` | Compares one file instead of the directory (e0fc6ded) | Weaker, not restored | It would miss a leftover file. There was no time to repeat it in its guest. |
-| `tail_prints_unsaved_stdout_and_marks_a_rollback` | Allowed further markers (85020511) | Weaker, restored | It passes. |
+| `tail_prints_unsaved_stdout_and_marks_a_rollback` | Allowed further markers (85020511) | Weaker, not restored | The old assertion passed once, but a kill can start two recoveries. It should allow one marker for each. |
 | `slurm-rank-environment-differs-from-srun` | Ignored all variables of MPI and PMI; `srun --whole` (e9f49ea4) | Weaker, restored | It ignores only those of the process manager, and exports two others. The manual names `--whole`. |
 | `verify-fails-elapsed-whole-seconds` | Passes `--trust-labels` (57802e18) | Design | By default, `verify` no longer guesses that a changed number is a timing. |
 | Monte Carlo tests of `plan` | A factor of 1.4 instead of 1.2 (66209e2a) | Design | It applies to new scenarios and only to overstated losses. The lower bound is the same. |
