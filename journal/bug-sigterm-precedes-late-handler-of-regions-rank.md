@@ -24,10 +24,15 @@ no `earlier_checkpoint_interval`. The rank on the surviving worker did wait.
 
 ## Fix
 
-Open. The finder proposes: apply the `min` only to ranks that use images (or that restart from the beginning). Better:
-store the ranks' masks of handled signals in the shard, beside `SignalCounts`; then a spare knows whether to wait, in
-both modes, and a regions program without a handler still dies at once after a take-over.
+The shorter wait applies only to a generation that resumes images, or starts from the beginning. With regions, a former
+spare waits for two intervals again, so [the first bug](bug-take-over-withholds-forwarded-sigterm.md) remains for a
+program with regions and no handler. Saving the mask of handlers with each epoch would tell the two apart, and is not
+built.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `sigterm-precedes-late-handler-of-regions-rank`, which is expected to fail.
+Case `sigterm-precedes-late-handler-of-regions-rank`.

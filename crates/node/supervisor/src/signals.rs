@@ -243,6 +243,7 @@ struct DeliveryPhase {
     is_in_epoch: bool,
     is_before_snapshot: bool,
     pending_timeout: Duration,
+    /// It is `Duration::MAX` after a restore of regions, which hold no handler of the work before them.
     repetition_timeout: Duration,
     earlier_unhandled_mask: u64,
 }
@@ -354,7 +355,10 @@ impl Worker {
                 is_in_epoch: self.is_in_epoch(),
                 is_before_snapshot: self.is_before_snapshot(index),
                 pending_timeout: self.context.config.failure_timeout,
-                repetition_timeout: self.get_repetition_timeout(),
+                repetition_timeout: match self.plan.resume.is_none() || self.resumes_images() {
+                    true => self.get_repetition_timeout(),
+                    false => Duration::MAX,
+                },
                 earlier_unhandled_mask: self.get_earlier_unhandled_mask(&self.ranks[index]),
             };
             // It would be unknown whether the snapshot holds the effect of the signal.
