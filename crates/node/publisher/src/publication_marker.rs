@@ -44,24 +44,26 @@ pub(crate) fn create_publication_marker(directory: &OutputDirectory) -> Result<(
 }
 
 pub(crate) fn remove_publication_marker(directory: &OutputDirectory) -> Result<()> {
-    let Some(path) = find_marker_path(directory)? else { return Ok(()) };
-    match remove_file_if_present(&path) {
-        // Another user has taken the name.
+    find_marker_path(directory)?.map_or(Ok(()), |path| remove_marker(&path))
+}
+
+fn remove_marker(path: &Path) -> Result<()> {
+    match remove_file_if_present(path) {
+        // The name belongs to another user.
         Err(error) if error.get_io_kind() == Some(ErrorKind::PermissionDenied) => Ok(()),
         result => result,
     }
 }
 
 /// Fails if a job of `launch_directory` for whose job directory `is_foreign` holds has died during a
-/// publication.
-pub fn check_foreign_publications(
+/// publication. It removes the markers of the other dead jobs, so call it once their publications are complete.
+pub fn check_publication_markers(
     launch_directory: &Path,
     is_foreign: impl Fn(&Path) -> bool,
 ) -> Result<()> {
     let parent = launch_directory.join(HIDDEN_DIRECTORY);
     for path in list_directory(&parent)? {
-        let job_directory = path.with_extension("");
-        if path.extension() != Some(MARKER_EXTENSION.as_ref()) || !is_foreign(&job_directory) {
+        if path.extension() != Some(MARKER_EXTENSION.as_ref()) {
             continue;
         }
         let read_marker = || fs::symlink_metadata(&path).tolerate(ErrorKind::NotFound);
@@ -71,9 +73,13 @@ pub fn check_foreign_publications(
             Err(error) if error.get_io_kind() == Some(ErrorKind::PermissionDenied) => continue,
             result => result?,
         };
-        if liveness.is_some_and(|liveness| liveness != Liveness::Alive)
-            && let Some(marker) = read_marker().context("read", &path)?
-        {
+        if liveness.is_none_or(|liveness| liveness == Liveness::Alive) {
+            continue;
+        }
+        let job_directory = path.with_extension("");
+        if !is_foreign(&job_directory) {
+            remove_marker(&path)?;
+        } else if let Some(marker) = read_marker().context("read", &path)? {
             return Err(OutputError::Other(format!(
                 "a job of user {} has ended after publishing only a part of its last saved files; any \
                  `respare run` of that user in this directory completes them, and to do without them \

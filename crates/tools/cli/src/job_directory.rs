@@ -14,7 +14,7 @@ use respare_publisher::directory::{
 use respare_publisher::error::{IoTolerance, is_disk_full, is_outage_error};
 pub use respare_publisher::liveness::AGENT_EXIT_TIMEOUT;
 use respare_publisher::liveness::{has_live_agents, release_killed_job};
-use respare_publisher::publication_marker::check_foreign_publications;
+use respare_publisher::publication_marker::check_publication_markers;
 use respare_publisher::{OutputError, check_output_directory, complete_last_publication};
 use respare_types::JobId;
 use rustix::process::geteuid;
@@ -43,7 +43,6 @@ impl JobOptions {
         let mut paths = list_job_directories(&launch_directory)?;
         // Only its owner can publish a job's files.
         paths.retain(|path| !has_other_owner(path));
-        check_foreign_publications(&launch_directory, has_other_owner)?;
         paths.iter().chain(&self.requested_output_directory).try_for_each(|path| {
             complete_last_publication(path).with_context(|| {
                 format!(
@@ -51,7 +50,8 @@ impl JobOptions {
                     path.join(HIDDEN_DIRECTORY).display()
                 )
             })
-        })
+        })?;
+        Ok(check_publication_markers(&launch_directory, has_other_owner)?)
     }
 
     /// Frees `output_directory` if this job may follow another there, whose agents are dead or die
