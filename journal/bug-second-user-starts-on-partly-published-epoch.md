@@ -35,6 +35,7 @@ every dead job directory would stop jobs that work today.
 
 ## Cost
 
+Until the owner acts, every job of another user in that launch directory is refused, also one that reads none of the files.
 Two `lstat` calls per publication, and in a shared launch directory a link and a removal (counted). Another user's start
 waits 3 s if it meets a live publication.
 

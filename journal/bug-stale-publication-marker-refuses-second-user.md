@@ -24,9 +24,13 @@ leaves the marker too.
 
 ## Fix
 
-Open. The finder proposes: in `complete_killed_publications`, after the completions, remove each own marker whose job is
-dead.
+Once a command has completed its user's killed publications, it removes the markers of that user's dead jobs, whatever
+has left them.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `stale-publication-marker-refuses-second-user`, which is expected to fail.
+Case `stale-publication-marker-refuses-second-user`.

@@ -21,9 +21,13 @@ link back does the same.
 
 ## Fix
 
-Open. The finder proposes: also map a neighbor whose canonical path is in the launch directory, and a relative target
-that leaves that directory and resolves into it.
+`map_link_target` also maps a relative target that leaves the launch directory and leads back into it. A path that the
+program itself leads out of the copy and back in counts as one in another directory, which the manual excludes.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `verify-without-staging-writes-through-relative-link`, which is expected to fail.
+Case `verify-without-staging-writes-through-relative-link`.

@@ -33,6 +33,7 @@ pub(crate) fn create_publication_marker(directory: &OutputDirectory) -> Result<(
     // The job of release 0.2.0 has no lock file, and some file systems have no hard links.
     let tolerated_kinds = [
         ErrorKind::AlreadyExists,
+        ErrorKind::CrossesDevices,
         ErrorKind::NotFound,
         ErrorKind::PermissionDenied,
         ErrorKind::Unsupported,

@@ -85,6 +85,14 @@ impl LaunchCopy {
         root.iter().chain(original.iter().skip(1)).collect()
     }
 
+    /// Returns whether the leading `..` of `target` keep `link` in the launch directory.
+    fn is_inside(&self, link: &Path, target: &Path) -> bool {
+        let parent_count = target.iter().take_while(|name| *name == "..").count();
+        link.ancestors()
+            .nth(parent_count + 1)
+            .is_some_and(|it| it.starts_with(&self.launch_directory))
+    }
+
     /// Returns the target for the copy of the symbolic `link`, which must not lead into the launch directory.
     fn map_link_target(&self, link: &Path) -> io::Result<PathBuf> {
         let target = link.read_link()?;
@@ -92,7 +100,9 @@ impl LaunchCopy {
         let resolved_name = parent.zip(target.file_name()).map(|(parent, name)| parent.join(name));
         let mut candidates = [resolved_name, link.canonicalize().ok()].into_iter().flatten();
         let inside_path = candidates.find(|path| path.starts_with(&self.launch_directory));
-        Ok(match inside_path.filter(|_| target.is_absolute()) {
+        let may_leave_copy =
+            target.is_absolute() || target.starts_with("..") && !self.is_inside(link, &target);
+        Ok(match inside_path.filter(|_| may_leave_copy) {
             Some(path) => self.get_copy_path(&path),
             None => target,
         })
