@@ -16,16 +16,12 @@ def run_cycles(label, cleanup_command):
     release_path.touch()
     for name in ("first.log", "second.log"):
         (launch_directory / name).write_text("header\n")
+    # No epoch falls inside a shell command.
     operations = [
-        "0 mkdir work",
-        "0 chdir work",
-        "0 sh echo 1 > input; echo line >> ../first.log",
+        "0 sh mkdir work; cd work; echo 1 > input; echo line >> ../first.log",
         "await 1",
-        "0 chdir ..",
-        f"0 sh {cleanup_command}",
-        f"0 mkdir {NAME}",
+        f"0 sh {cleanup_command}; mkdir {NAME}; echo 2 > {NAME}/input; echo line >> second.log",
         f"0 chdir {NAME}",
-        "0 sh echo 2 > input; echo line >> ../second.log",
         "await 2",
         "0 put result wct 0 10 1",
         "await 3",
