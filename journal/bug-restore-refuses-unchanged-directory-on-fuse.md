@@ -21,9 +21,13 @@ which libfuse's high-level API assigns anew after each FORGET. Open directories 
 
 ## Fix
 
-Open. The finder proposes: Return no identity for f_type FUSE_SUPER_MAGIC (0x65735546), or better compare handles only
-on a list of types with persistent ones (ext4, XFS, Btrfs, tmpfs, ZFS and NETWORK_TYPES).
+A directory on FUSE gets no identity, so a restore opens it by its path. There it still enters a directory that has
+replaced it.
+
+## Cost
+
+One `statfs` per held directory and cut.
 
 ## Test
 
-Case `restore-refuses-unchanged-directory-on-fuse`, which is expected to fail.
+Case `restore-refuses-unchanged-directory-on-fuse`.

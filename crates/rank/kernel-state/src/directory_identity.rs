@@ -63,9 +63,12 @@ pub struct DirectoryIdentity {
 
 impl DirectoryIdentity {
     /// `link` leads to the held directory, and `path` is its name. Returns `None` if a rollback can
-    /// create the directory again, or if its file system has no handles.
+    /// create the directory again, or if its file system has no persistent handles.
     pub fn capture(link: &Path, path: &Path, locations: &Locations) -> Option<Self> {
-        if !locations.is_kept_by_rollback(path) {
+        // A handle of FUSE has the node id, which libfuse assigns anew once the kernel has evicted the inode.
+        if !locations.is_kept_by_rollback(path)
+            || rustix::fs::statfs(link).ok()?.f_type == libc::FUSE_SUPER_MAGIC
+        {
             return None;
         }
         let (scope, inode) = (Scope::read(link).ok()?, rustix::fs::stat(link).ok()?.st_ino);
