@@ -30,6 +30,9 @@ After a lost port has returned, and until an epoch is saved, a worker asks for a
 for the timeout of a hang, or for four times their longest pause. With images, they must all have waited or polled in
 MPI. A second such rollback needs a saved epoch in between, so a flapping port cannot keep a long step from ending.
 
+The first version looked only at the local ranks; see
+[bug-port-flap-rolls-back-later-long-step.md](bug-port-flap-rolls-back-later-long-step.md).
+
 ## Cost
 
 At most one needless rollback per outage, if an unusually long step follows it.

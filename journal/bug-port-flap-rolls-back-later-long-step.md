@@ -24,9 +24,14 @@ after the port's return does not. With regions, `may_wait` is always true, so by
 
 ## Fix
 
-Open. The finder proposes: with images, confirm by an allgather that the ranks of all workers wait or poll, as
-`confirm_waiting` does. Clear `suspect_time` once the ranks have progressed for a hang timeout after the return.
+The rollback now needs the ranks of all workers to be stalled at once, which two allgathers confirm. Progress that comes
+a whole timeout after the port's return ends the suspicion.
+
+## Cost
+
+Two allgathers per quarter of the timeout while all workers are stalled. With regions, polling looks like computing, so
+an unusually long step of all ranks that begins within one timeout of a flap is still rolled back once.
 
 ## Test
 
-Case `port-flap-rolls-back-later-long-step`, which is expected to fail.
+The case, and `progress_for_one_timeout_ends_the_suspicion`.

@@ -1,42 +1,67 @@
-//! Rolls back ranks that stay without progress after the return of a lost port.
+//! Rolls back a job whose ranks all stay without progress after the return of a lost port.
 //!
 //! MPI can lose a message in such an outage without an error. Ranks that then poll for it look like ranks
-//! that work, so no other detector reports them. A saved epoch proves that no message is missing.
+//! that work, so no other detector reports them. A saved epoch, or lasting progress, ends the suspicion.
+//!
+//! A worker whose ranks have stalled for the timeout joins a round. When all have joined, each reports
+//! whether its ranks have stalled ever since, and whether it suspects its port.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use respare_types::ranks::{RankFailure, RankFailureKind};
+
+use crate::event_loop::TaskResult;
 use crate::generation::Worker;
 use crate::rank::Stage;
 
 /// The ranks may pause for this many times their longest pause so far.
 const PAUSE_FACTOR: u32 = 4;
+const ROUNDS_PER_TIMEOUT: u32 = 4;
+
+/// This worker's answer in a round.
+#[derive(Default)]
+struct Answer {
+    has_ended_stall: AtomicBool,
+    suspects_port: AtomicBool,
+}
 
 #[derive(Default)]
 pub(super) struct LostPortMonitor {
-    /// The time without progress since the port's return, until an epoch is saved.
+    /// The time since the port's return, until the suspicion ends.
     suspect_time: Option<Duration>,
     activity_count: u64,
     pause: Duration,
     longest_pause: Duration,
+    /// The last part of `pause` in which no rank was known to compute.
+    stall_time: Duration,
+    /// The `stall_time` before which no round begins.
+    next_round_time: Duration,
+    round: u32,
+    /// The task of a round holds a clone.
+    answer: Arc<Answer>,
     /// A step that is only long must not be rolled back again, however often the port fails.
-    has_rolled_back: bool,
+    has_rolled_back: Arc<AtomicBool>,
 }
 
 impl LostPortMonitor {
     pub fn create_successor(&self) -> Self {
-        let Self { longest_pause, has_rolled_back, .. } = *self;
-        Self { longest_pause, has_rolled_back, ..Self::default() }
+        let has_rolled_back = Arc::clone(&self.has_rolled_back);
+        Self { longest_pause: self.longest_pause, has_rolled_back, ..Self::default() }
     }
 
     pub fn record_commit(&mut self) {
-        (self.suspect_time, self.has_rolled_back) = (None, false);
+        self.suspect_time = None;
+        self.has_rolled_back.store(false, Relaxed);
     }
 
     fn record_return(&mut self) {
-        self.suspect_time = (!self.has_rolled_back).then_some(Duration::ZERO);
+        self.suspect_time = (!self.has_rolled_back.load(Relaxed)).then_some(Duration::ZERO);
     }
 
-    /// Returns whether a rollback is due. `may_wait` is false if a rank is known to compute.
+    /// Returns whether this worker joins a round. `may_wait` is false if a rank is known to compute.
     fn record_tick(
         &mut self,
         activity_count: u64,
@@ -46,17 +71,30 @@ impl LostPortMonitor {
     ) -> bool {
         let has_progressed =
             std::mem::replace(&mut self.activity_count, activity_count) != activity_count;
+        self.suspect_time = self.suspect_time.map(|time| time + elapsed);
         if has_progressed {
             self.longest_pause = self.longest_pause.max(std::mem::take(&mut self.pause));
+            self.suspect_time.take_if(|time| *time >= timeout);
         } else {
             self.pause += elapsed;
         }
-        let Some(time) = &mut self.suspect_time else { return false };
-        *time = if may_wait && !has_progressed { *time + elapsed } else { Duration::ZERO };
-        let timeout = timeout.max(PAUSE_FACTOR * self.longest_pause);
-        let is_due = self.suspect_time.take_if(|time| *time >= timeout).is_some();
-        self.has_rolled_back |= is_due;
-        is_due
+        if may_wait && !has_progressed {
+            self.stall_time += elapsed;
+        } else {
+            (self.stall_time, self.next_round_time) = Default::default();
+            self.answer.has_ended_stall.store(true, Relaxed);
+        }
+        let stall_timeout = timeout.max(PAUSE_FACTOR * self.longest_pause);
+        let joins_round = Arc::strong_count(&self.answer) == 1
+            && self.stall_time >= timeout.max(self.next_round_time);
+        if joins_round {
+            self.next_round_time = self.stall_time + timeout / ROUNDS_PER_TIMEOUT;
+            self.round += 1;
+            self.answer = Arc::default();
+        }
+        let is_overdue = |time: Duration| time.min(self.stall_time) >= stall_timeout;
+        self.answer.suspects_port.store(self.suspect_time.is_some_and(is_overdue), Relaxed);
+        joins_round
     }
 }
 
@@ -66,22 +104,47 @@ impl Worker {
     }
 
     pub(super) fn observe_lost_port(&mut self, elapsed: Duration) {
-        if !self.has_reported_computing || self.is_any_rank_held() {
+        if !self.has_reported_computing || self.plan.workers.len() == 1 || self.is_any_rank_held() {
             return;
         }
         let controls = self.list_controls();
         let activity_count = controls.map(|it| it.get_work_count() + it.get_progress_count()).sum();
         // With regions, the agent does not see the polls.
-        let may_wait = self.plan.workers.len() > 1
-            && self.ranks.iter().enumerate().all(|(index, rank)| {
-                rank.stage == Stage::Computing
-                    && !self.is_held_by_epoch(index)
-                    && (!rank.uses_images || rank.activity.has_waited_in_mpi)
-            });
+        let may_wait = self.ranks.iter().enumerate().all(|(index, rank)| {
+            rank.stage == Stage::Computing
+                && !self.is_held_by_epoch(index)
+                && (!rank.uses_images || rank.activity.has_waited_in_mpi)
+        });
         let timeout = self.get_hang_timeout();
         if self.hang.lost_port.record_tick(activity_count, may_wait, elapsed, timeout) {
-            self.report_interruption("has made no progress since an outage of a network port");
+            self.join_stall_round();
         }
+    }
+
+    fn join_stall_round(&mut self) {
+        let LostPortMonitor { round, ref answer, ref has_rolled_back, .. } = self.hang.lost_port;
+        let (answer, has_rolled_back) = (Arc::clone(answer), Arc::clone(has_rolled_back));
+        let (exchange, rank) = (self.exchange.clone(), self.ranks[0].rank);
+        self.spawn_task(async move {
+            let exchange_answers = async {
+                exchange.allgather_distinct(&format!("stalled-{round}"), Vec::new()).await.ok()?;
+                let flags = [&answer.has_ended_stall, &answer.suspects_port];
+                let data = flags.map(|flag| u8::from(flag.load(Relaxed))).into();
+                exchange.allgather_distinct(&format!("port-{round}"), data).await.ok()
+            };
+            let answers = exchange_answers.await.unwrap_or_default();
+            let is_set = |index: usize| answers.iter().any(|flags| flags.get(index) == Some(&1));
+            if is_set(0) || !is_set(1) {
+                return TaskResult::Finished;
+            }
+            has_rolled_back.store(true, Relaxed);
+            TaskResult::Failed(RankFailure {
+                rank,
+                kind: RankFailureKind::Interrupted,
+                description: "has made no progress since an outage of a network port".into(),
+                ending: None,
+            })
+        });
     }
 }
 
@@ -91,9 +154,12 @@ mod tests {
 
     const TICK: Duration = Duration::from_secs(1);
 
-    /// Returns after how many ticks without progress a rollback is due, up to 100.
+    /// Returns after how many ticks without progress the worker suspects its port, up to 100.
     fn count_ticks(monitor: &mut LostPortMonitor) -> Option<u32> {
-        (1..=100).find(|_| monitor.record_tick(monitor.activity_count, true, TICK, 10 * TICK))
+        (1..=100).find(|_| {
+            monitor.record_tick(monitor.activity_count, true, TICK, 10 * TICK);
+            monitor.answer.suspects_port.load(Relaxed)
+        })
     }
 
     #[test]
@@ -102,6 +168,7 @@ mod tests {
         assert_eq!(count_ticks(&mut monitor), None);
         monitor.record_return();
         assert_eq!(count_ticks(&mut monitor), Some(10));
+        monitor.has_rolled_back.store(true, Relaxed);
         let mut monitor = monitor.create_successor();
         monitor.record_return();
         assert_eq!(count_ticks(&mut monitor), None);
@@ -117,5 +184,13 @@ mod tests {
         monitor.record_tick(1, true, TICK, 10 * TICK);
         monitor.record_return();
         assert_eq!(count_ticks(&mut monitor), Some(32));
+    }
+
+    #[test]
+    fn progress_for_one_timeout_ends_the_suspicion() {
+        let mut monitor = LostPortMonitor::default();
+        monitor.record_return();
+        (1..=10).for_each(|count| _ = monitor.record_tick(count, true, TICK, 10 * TICK));
+        assert_eq!(count_ticks(&mut monitor), None);
     }
 }
