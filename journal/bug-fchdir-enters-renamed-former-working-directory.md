@@ -23,9 +23,13 @@ experiment`) ends the redirection of a rank 0 that is still in the old one.
 
 ## Fix
 
-Open. The finder proposes: tie the marker to the working copy's inode, and give the user's new directory another working
-copy; or pass `fchdir` to a staged directory through `choose_current_directory`, which prefers the real one.
+The change that caused it is undone; see
+[bug-working-directory-misses-user-rename.md](bug-working-directory-misses-user-rename.md).
+
+## Cost
+
+`working-directory-misses-user-rename` is open again.
 
 ## Test
 
-Case `fchdir-enters-renamed-former-working-directory`, which is expected to fail.
+Case `fchdir-enters-renamed-former-working-directory`.

@@ -22,8 +22,13 @@ the stale marker of fchdir-enters-renamed-former-working-directory; here `search
 
 ## Fix
 
-Open. The finder proposes: as for fchdir-enters-renamed-former-working-directory.
+The change that caused it is undone; see
+[bug-working-directory-misses-user-rename.md](bug-working-directory-misses-user-rename.md).
+
+## Cost
+
+`working-directory-misses-user-rename` is open again.
 
 ## Test
 
-Case `find-in-recreated-working-directory-ends-job`, which is expected to fail.
+Case `find-in-recreated-working-directory-ends-job`.

@@ -23,10 +23,13 @@ for the user's.
 
 ## Fix
 
-Open. The finder proposes: redirect or fail only if the working copy's own creation is published (`KEY.published` <=
-progress), and tie the marker to that working copy. That may also fix fchdir-enters-renamed-former-working-directory and
-find-in-recreated-working-directory-ends-job.
+The change that caused it is undone; see
+[bug-working-directory-misses-user-rename.md](bug-working-directory-misses-user-rename.md).
+
+## Cost
+
+`working-directory-misses-user-rename` is open again.
 
 ## Test
 
-Case `recreated-working-directory-ends-job-during-publication`, which is expected to fail.
+Case `recreated-working-directory-ends-job-during-publication`.

@@ -15,12 +15,10 @@ The names are copies, and only published links were recognized as one file.
 
 ## Fix
 
-A rename between two members of a group changes nothing.
-
-## Cost
-
-Counted: one lookup per rename that replaces a file.
+Open. One attempt was undone: it skipped a rename between two members of a group. A name stays a member when the user
+replaces its file, even by a copy with the same length and time, so the rename was then skipped wrongly
+(`rename-over-replaced-link-is-skipped`). A fix needs the inode with which each member was published.
 
 ## Test
 
-Case `random-calls-of-program-and-user`, seed 0.
+Case `rename-between-copied-links-removes-name`, which is expected to fail.

@@ -22,9 +22,15 @@ keeps its identity and its member marker when the user replaces its file.
 
 ## Fix
 
-Open. The finder proposes: skip the rename only if neither member `is_written` by another process (at least: if neither
-`is_written`), or drop a member whose published inode the user has replaced.
+The change that caused it is undone; see
+[bug-rename-between-copied-links-removes-name.md](bug-rename-between-copied-links-removes-name.md). The removal of a
+member without a working copy is no longer compared with its group, so the user's replacement does not stop the job
+either.
+
+## Cost
+
+`rename-between-copied-links-removes-name` is open again.
 
 ## Test
 
-Case `rename-over-replaced-link-is-skipped`, which is expected to fail.
+Case `rename-over-replaced-link-is-skipped`.

@@ -15,6 +15,7 @@ use std::fs::{self, Metadata};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use respare_output_client::open_files::convert_staged_name;
 use respare_output_client::protocol::PathCall;
@@ -27,7 +28,6 @@ use respare_publisher::name::OutputName;
 use respare_publisher::order::NameEvent;
 use respare_publisher::record::Change;
 use respare_publisher::revision::Revision;
-use respare_publisher::working_directories::compute_entry_id;
 
 use crate::held_orphans::is_open_for_writing;
 use crate::location::{LocatedCall, Location};
@@ -54,7 +54,9 @@ struct NamedFile {
 
 impl NamedFile {
     fn from_unstaged_path(path: &Path, metadata: Metadata) -> Option<Self> {
-        let id = compute_entry_id(&metadata);
+        // The creation time tells it from a later file with its inode number.
+        let age = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let id = metadata.ino() ^ (age.unwrap_or_default().as_nanos() as u64).reverse_bits();
         let name = OutputName::from_path(path).filter(|_| metadata.is_file())?;
         Some(Self { name, layer: None, path: path.into(), metadata, id })
     }
@@ -239,13 +241,12 @@ impl Workspace {
     }
 
     /// Runs before a rank makes `call`. Follows the opens of all members, and the names of the unstaged ones.
-    /// Returns whether `call` renames a file to another of its names, which changes nothing.
     pub fn check_copied_link_call(
         &mut self,
         call: &PathCall,
         LocatedCall { source, target }: &LocatedCall,
         may_use_files: bool,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         let is_unstaged = |location: &Location| location.get_name().is_none();
         let source = source.as_ref().map(|it| &it.location);
         let is_relevant = match call {
@@ -265,7 +266,7 @@ impl Workspace {
             _ => false,
         };
         if !is_relevant || !self.has_copied_links()? {
-            return Ok(false);
+            return Ok(());
         }
         let find_member = |this: &Self, location: &Location| {
             // Only the caller may be unable to reach an unstaged path, and it then gets that error.
@@ -283,20 +284,25 @@ impl Workspace {
         };
         if let PathCall::Open { flags, .. } = *call {
             let member = find_member(self, &target.location)?;
-            return member.map_or(Ok(()), |it| self.check_open(&it, flags as i32)).map(|()| false);
+            return member.map_or(Ok(()), |it| self.check_open(&it, flags as i32));
         }
         // An image installs the content that the file had at the cut.
         if matches!(source, Some(Location::Unstaged(path, _)) if is_restored_file(path)) {
-            return Ok(false);
+            return Ok(());
         }
         let moved = source.map_or(Ok(None), |source| find_member(self, source))?;
         let removed = find_member(self, &target.location)?;
-        let is_same_file =
-            moved.iter().zip(&removed).any(|(left, right)| left.group == right.group);
         let may_replace =
             matches!(call, PathCall::Rename { flags: 0, .. } | PathCall::RemoveFile { .. });
-        if is_same_file || removed.is_some() && !may_replace {
-            return Ok(may_replace);
+        if removed.is_some() && !may_replace {
+            return Ok(());
+        }
+        // The kernel ignores a rename between two links of one inode.
+        if let Some((source, target)) = moved.as_ref().zip(removed.as_ref())
+            && source.file.layer.or(target.file.layer).is_none()
+            && source.file.id == target.file.id
+        {
+            return Ok(());
         }
         // `release_copied_link` follows the staged names.
         let [moved, removed] = [moved, removed].map(|it| it.filter(|it| it.file.layer.is_none()));
@@ -305,7 +311,7 @@ impl Workspace {
             // The next file of that name can get the inode number within one tick of the clock.
             self.remove_member_markers(&member.group, member.file.get_marker_name().as_ref())?;
         }
-        let Some(member) = moved else { return Ok(false) };
+        let Some(member) = moved else { return Ok(()) };
         self.check_written_member(&member)?;
         let NamedFile { path, metadata, .. } = &member.file;
         let file = match (&target.location, call) {
@@ -319,7 +325,7 @@ impl Workspace {
             }
             _ => None,
         };
-        file.map_or(Ok(()), |file| self.add_renamed_member(&member, &file)).map(|()| false)
+        file.map_or(Ok(()), |file| self.add_renamed_member(&member, &file))
     }
 
     /// Fails if the program is about to read `member`, which lacks a write through another name of its group.
@@ -368,11 +374,13 @@ impl Workspace {
     /// Call it before the program removes `member`. If it can still write that file, another name of the
     /// group gets the working copy, or else the seals watch it.
     fn release_member(&mut self, member: &Member) -> Result<()> {
-        self.check_written_member(member)?;
         let NamedFile { name, layer, path, .. } = &member.file;
-        if layer.is_some_and(|layer| layer != Layer::Staged)
-            || !is_open_for_writing(path, &[self.journal_writer.process_id])?
-        {
+        // A seal has checked the program's own writes, so any other change is another process's.
+        if layer.is_some_and(|layer| layer != Layer::Staged) {
+            return Ok(());
+        }
+        self.check_written_member(member)?;
+        if !is_open_for_writing(path, &[self.journal_writer.process_id])? {
             return Ok(());
         }
         let mut others = self.list_members(&member.group)?;

@@ -439,7 +439,6 @@ impl Workspace {
         {
             return Ok(input);
         }
-        self.record_working_directory(name)?;
         self.stage_directory(name)
     }
 

@@ -10,6 +10,7 @@
 //!     markers/KEY.origin       see `origins`, which has further markers
 //!     markers/KEY.sealed       see `sealed_copies`
 //!     markers/KEY.mode         the mode of a directory whose working copy has more permissions
+//!     markers/KEY.protected    a flag: another process has set that mode since the copy was made
 //!     markers/KEY.times        see `directory_times`
 //!     renames/                 see `directory_handles`
 //!     tickets                  see `histories`
@@ -64,6 +65,7 @@ use crate::segments::SegmentState;
 
 const WHITEOUT_SUFFIX: &str = "removed";
 const MODE_SUFFIX: &str = "mode";
+const PROTECTED_SUFFIX: &str = "protected";
 const DIRECTORY_WHITEOUT: &str = "directory";
 const FILE_WHITEOUT: &str = "file";
 
@@ -132,8 +134,6 @@ pub struct Workspace {
     pub held_orphans: BTreeSet<u64>,
     pub removed_links: Vec<RemovedLink>,
     pub directory_handles: DirectoryHandles,
-    /// By their ids; `None` if a search has failed. See `moved_working_directories`.
-    pub renamed_working_directories: HashMap<u64, Option<PathBuf>>,
     pub listings: Listings,
     pub held_locks: Mutex<BTreeSet<PathBuf>>,
     /// `None` in a generation that has ended.
@@ -168,7 +168,6 @@ impl Workspace {
             unchanged_copies: Mutex::default(),
             renamed_inputs: Mutex::default(),
             directory_handles: DirectoryHandles::default(),
-            renamed_working_directories: HashMap::new(),
             listings: Listings::default(),
             held_locks: Mutex::default(),
             imports: None,
@@ -503,7 +502,11 @@ impl Workspace {
     pub fn restore_directory_mode(&self, name: &OutputName) -> Result<()> {
         let (marker, path) = (self.get_marker_path(name, MODE_SUFFIX), self.get_staged_path(name));
         let Some(mode) = read_number_marker(&marker)? else { return Ok(()) };
-        fs::set_permissions(&path, Permissions::from_mode(mode as u32)).context("change", &path)?;
+        // A seal would take another process's mode for the program's, and keep it after that is undone.
+        if self.take_text_marker(name, PROTECTED_SUFFIX)?.is_none() {
+            fs::set_permissions(&path, Permissions::from_mode(mode as u32))
+                .context("change", &path)?;
+        }
         remove_file_if_present(&marker)
     }
 
@@ -531,11 +534,16 @@ impl Workspace {
         let own_mode =
             self.read_directory_attributes(name)?.map_or(OWNER_PERMISSIONS, |it| it.mode);
         let mode = copy.metadata.mode() & (!OWNER_PERMISSIONS | own_mode & twin.metadata.mode());
-        match mode == copy.metadata.mode() {
-            true => remove_file_if_present(&marker),
-            false if read_number_marker(&marker)? == Some(mode.into()) => Ok(()),
-            false => self.swap_marker(&marker, mode.to_string().as_ref()),
+        if mode == copy.metadata.mode() {
+            self.take_text_marker(name, PROTECTED_SUFFIX)?;
+            return remove_file_if_present(&marker);
         }
+        match read_number_marker(&marker)? {
+            Some(old_mode) if old_mode == u64::from(mode) => return Ok(()),
+            Some(_) => {}
+            None => self.write_text_marker(name, PROTECTED_SUFFIX, "true")?,
+        }
+        self.swap_marker(&marker, mode.to_string().as_ref())
     }
 
     pub fn has_directory_mode(&self, name: &OutputName) -> Result<bool> {

@@ -10,7 +10,6 @@ from generator import SETUP, Generator
 case_directory, serial_program = Path(__file__).parent, work_directory / "serial_operations"
 subprocess.run(["cc", "-O1", "-I", case_directory, "-o", serial_program, case_directory / "../common/file_operations.c"], check=True)
 FIRST_SEED, SEED_COUNT = int(os.environ.get("FIRST_SEED", "0")), int(os.environ.get("SEED_COUNT", "0"))
-# Seeds 0 and 10 have each shown a bug.
 for seed in range(FIRST_SEED, FIRST_SEED + SEED_COUNT) or [0, 2, 3, 4, 10, 26]:
     script = Generator(seed, work_directory / f"{seed}.model")
     operations = "\n".join(script.operations)

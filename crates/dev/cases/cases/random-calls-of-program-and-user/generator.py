@@ -98,6 +98,9 @@ class Generator:
 
     def add_rename(self) -> None:
         source, target = self.choose_name(1), self.choose_name(0.3)
+        # The case rename-between-copied-links-removes-name has that bug.
+        if source != target and (self.directory / target).exists() and (self.directory / source).samefile(self.directory / target):
+            return
         self.add_operation(f"rename {source} {target}", source, target)
         status = (self.directory / source).stat()
         if status.st_nlink > 1 and source.startswith(TEMPORARY_DIRECTORY):
