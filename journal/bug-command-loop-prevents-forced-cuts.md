@@ -28,7 +28,8 @@ warning named the child any more.
 
 ## Cost
 
-A pause of up to 1 s per attempt, if another rank is outside MPI too.
+Pauses of about 2% of the run time, if another rank is outside MPI too; see
+[bug-deferred-cuts-idle-ranks-with-short-commands.md](bug-deferred-cuts-idle-ranks-with-short-commands.md).
 
 ## Test
 

@@ -24,9 +24,13 @@ which there are none. The journal records "a pause of up to 1 s per attempt", bu
 
 ## Fix
 
-Open. The finder proposes: add the time that a rank spends in `serve_forced_cut` to the epoch's stall, and bound its
-share of the run time across attempts.
+Once a command has deferred a cut, the rank's waits in forced cuts draw on a budget. It starts at 0.3 s, and grows by 2% of the
+run time up to 1 s. In 8 runs of the case, rank 0 was blocked for 1.8 to 2.4% of its time.
+
+## Cost
+
+If several ranks loop over long commands, their waits overlap less often, so they get fewer epochs.
 
 ## Test
 
-Case `deferred-cuts-idle-ranks-with-short-commands`, which is expected to fail.
+The case `deferred-cuts-idle-ranks-with-short-commands`.

@@ -14,6 +14,7 @@ use crate::abi::{self, RealHandle, Status};
 use crate::negotiation::{Action, Activity, CutPlan, Decision, Message, Obstacle, Tally};
 use crate::predefined::Predefined;
 use crate::state::{Backoff, State, StateGuard, lock_state, try_lock_state};
+use crate::wait_budget::WaitBudget;
 use crate::{
     checkpoint_wait, clock, drain, pending_collective, recreation, request, require_real,
     retirement,
@@ -26,8 +27,6 @@ const MAX_MESSAGE_SIZE: usize = 128;
 const MIN_REAPED_SEND_COUNT: usize = 64;
 /// A supervisor that runs ends its attempt earlier.
 const FORCED_CUT_TIMEOUT: Duration = Duration::from_secs(2);
-/// The duration of the supervisor's attempt, which a rank has missed for a command.
-const DEFERRED_CUT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A restored rank that the agent holds waits this long for the request of a cut, and then for the other ranks.
 const REPEATED_CUT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -59,6 +58,8 @@ pub(crate) struct Control {
     pub pending_offers: BTreeMap<abi::Handle, (u64, u64)>,
     sends: Vec<(RealHandle, Box<[u8]>)>,
     send_limit: usize,
+    /// `None` until a command has deferred a forced cut.
+    wait_budget: Option<WaitBudget>,
     call_gaps: crate::rare_calls::CallGaps,
     /// Keeps other threads out of MPI from `quiesce` to `resume`.
     quiescence: Option<StateGuard>,
@@ -352,15 +353,27 @@ impl MpiLayer for Layer {
             return;
         }
         let shared = get_late_cut_state();
-        let (timeout, is_due) = match is_deferred {
-            true => (DEFERRED_CUT_TIMEOUT, &shared.is_late),
-            false => (FORCED_CUT_TIMEOUT, &shared.is_forced),
-        };
-        let (deadline, mut backoff) = (clock::read_clock() + timeout, Backoff::default());
+        let started_at = clock::read_clock();
+        let budget = &mut state.control.wait_budget;
+        if is_deferred && budget.is_none() {
+            *budget = Some(WaitBudget::new(started_at));
+        }
+        let timeout =
+            budget.as_mut().map_or(FORCED_CUT_TIMEOUT, |it| it.compute_timeout(started_at));
+        let is_due = if is_deferred { &shared.is_late } else { &shared.is_forced };
+        let (mut waited_until, mut backoff) = (started_at, Backoff::default());
         let _wait = respare_image::enter_runtime_wait();
-        while is_cut_requested() && is_due.load(Relaxed) && clock::read_clock() < deadline {
+        // The last pass, which takes the cut, is no wait.
+        while is_cut_requested() {
+            waited_until = clock::read_clock();
+            if !is_due.load(Relaxed) || waited_until >= started_at + timeout {
+                break;
+            }
             take_part_in_cut(&mut state, false, Duration::ZERO);
             backoff.spin();
+        }
+        if let Some(budget) = &mut state.control.wait_budget {
+            budget.record_wait(waited_until.saturating_sub(started_at));
         }
     }
 

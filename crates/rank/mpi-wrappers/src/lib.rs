@@ -59,4 +59,5 @@ mod retirement;
 pub mod state;
 mod tool_interface;
 mod topology;
+mod wait_budget;
 mod window;
