@@ -21,8 +21,11 @@ a majority of the previous voters.
 
 ## Fix
 
-The switch of a drain announces an outgoing voter as a spare, so that no two nodes in the event log have the same ranks.
+The switch of a drain announces an outgoing voter with the role `voter`, so that no two nodes in the event log have the same ranks.
 Its `node_fenced` follows in `ReleaseOutgoingVoters`. See [job-loss-design.md](job-loss-design.md).
+
+The first form announced it as a spare. The console then said that the drained node had joined, and a script that counts
+spares, `slurm-later-jobs-leave-before-time-limit`, went on too early.
 
 ## Cost
 

@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use respare_publisher::error::{is_disk_full, is_outage_error};
 use respare_publisher::nfs::is_on_nfs;
 use respare_publisher::shared_log::append_exclusively;
-use respare_types::event::{Event, EventRecord};
+use respare_types::event::{Event, EventRecord, Role};
 use respare_types::{Epoch, JobId};
 
 /// Saved epochs are shown at most this often.
@@ -203,6 +203,7 @@ pub fn describe_event(event: &Event) -> Option<String> {
                 (None, Some(stripe)) => {
                     format!("node {node} becomes a {role} node of stripe {stripe}")
                 }
+                (None, None) if *role == Role::Voter => format!("node {node} now only votes"),
                 (None, None) => format!("node {node} joined as a spare"),
             }
         }

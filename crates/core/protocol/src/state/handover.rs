@@ -185,7 +185,7 @@ impl JobState {
                 self.unannounced_fences.push((node, std::mem::take(reason)));
                 *event = Event::RoleAssigned {
                     node,
-                    role: Role::Spare,
+                    role: Role::Voter,
                     stripe: None,
                     ranks: Vec::new(),
                 };
