@@ -9,9 +9,9 @@ Tester of fixes.
 no fault. With --share-unwritten-pages, a rank that is itself a child subreaper (the flag survives a wrapper's `exec`)
 adopts its `respare-holder`. It then computes without MPI calls.
 
-Expected: epochs from forced cuts, as on /work/test-core (3 in 6 s). Got: no epoch in 50 intervals.
+Expected: epochs from forced cuts, as on 1c3bbe16 (3 in 6 s). Got: no epoch in 50 intervals.
 
-Frequency: 4 of 4; control 0 of 2; /work/test-core 0 of 1. /work/base refuses all cuts of such a rank
+Frequency: 4 of 4; control 0 of 2; 1c3bbe16 0 of 1. 4d09dfa5 refuses all cuts of such a rank
 (subreaper-adopts-holder), so the case has status 2 there..
 
 ## Cause

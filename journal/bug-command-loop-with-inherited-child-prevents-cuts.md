@@ -11,7 +11,7 @@ the wrapper script is `exec > >(cat); exec ./model`, so the rank inherits a chil
 
 Expected: epochs between the commands, as with `./model | cat` (the control). Got: no epoch in 40 intervals.
 
-Frequency: 4 of 4; control 0 of 1; /work/base 1 of 1; /work/test-core 1 of 1.
+Frequency: 4 of 4; control 0 of 1; 4d09dfa5 1 of 1; 1c3bbe16 1 of 1.
 
 ## Cause
 

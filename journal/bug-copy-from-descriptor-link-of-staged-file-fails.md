@@ -11,7 +11,7 @@ No fault. 'cp /dev/stdin copy < source' or 'install /dev/fd/3 copy 3< source', w
 Expected: A copy. Got 'skipping file /dev/stdin, as it was replaced while being copied', status 1 of that command, and
 no file.
 
-Frequency: 4 of 4; control 0 of 1. 4d09dfa5 and test-core have it too..
+Frequency: 4 of 4; control 0 of 1. 4d09dfa5 and 1c3bbe16 have it too..
 
 ## Cause
 

@@ -9,11 +9,11 @@ Tester of fixes.
 no fault, automatic interval. Two ranks loop over commands without MPI calls, rank 0 over commands of 0.1 s and rank 1
 over commands of 3 s.
 
-Expected: cuts take under 5% of a rank's time (0.0% on /work/base and /work/test-core, which however save almost no
+Expected: cuts take under 5% of a rank's time (0.0% on 4d09dfa5 and 1c3bbe16, which however save almost no
 epoch there). Got: rank 0 idles in `pclose` for 19 to 25% of 40 s, while the epochs report costs of 0.01 to 0.17 s, so
 the interval stays short. With commands of 0.9 s or 10 s on rank 1: 9% and 10% (1 run each).
 
-Frequency: 5 of 5; control 0 of 2; /work/base 0 of 1; /work/test-core 0 of 2.
+Frequency: 5 of 5; control 0 of 2; 4d09dfa5 0 of 1; 1c3bbe16 0 of 2.
 
 ## Cause
 

@@ -12,9 +12,9 @@ default T; the case has 2 s with T = 4 s). No --unprotected-directory.
 Expected: the ranks continue, as before today's changes (at full speed if the leader is a parity node), or the leader is
 replaced. Got: all ranks of all hosts stop for as long as the delay lasts. No fence, no election, no epoch and no
 warning. With the default T and a round trip of 0.7 s, the job makes 535 steps in 25 s, against 1,797 on
-/work/test-core.
+1c3bbe16.
 
-Frequency: 4 of 4, and 2 of 2 with the default T; control 0 of 1; /work/base 0 of 1; /work/test-core 0 of 3.
+Frequency: 4 of 4, and 2 of 2 with the default T; control 0 of 1; 4d09dfa5 0 of 1; 1c3bbe16 0 of 3.
 
 ## Cause
 

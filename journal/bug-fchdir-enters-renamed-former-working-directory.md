@@ -12,7 +12,7 @@ does too, and read the archive's file in a separate run).
 
 Expected: it uses the new `experiment`. Got: status 0, and it has overwritten `archive/result`.
 
-Frequency: 4 of 4; control 0 of 1; /work/test-core 0 of 2; /work/base 0 of 1.
+Frequency: 4 of 4; control 0 of 1; 1c3bbe16 0 of 2; 4d09dfa5 0 of 1.
 
 ## Cause
 

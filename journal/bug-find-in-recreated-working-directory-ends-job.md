@@ -13,7 +13,7 @@ ends the job with `chdir("../work")`, or a shell that runs `cd /absolute/work`.
 Expected: status 0. Got: status 1, "it is a rank's working directory, and another directory has taken its name",
 although no rank is in it.
 
-Frequency: 4 of 4; control 0 of 1; /work/test-core 0 of 2.
+Frequency: 4 of 4; control 0 of 1; 1c3bbe16 0 of 2.
 
 ## Cause
 

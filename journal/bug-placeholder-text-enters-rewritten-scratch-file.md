@@ -13,7 +13,7 @@ between.
 Expected: The output of a run without a failure. Got status 0, with ' the content of this temporary file was lost with
 its node' in the published result.
 
-Frequency: 4 of 4; control 0 of 1. 4d09dfa5 and test-core pass..
+Frequency: 4 of 4; control 0 of 1. 4d09dfa5 and 1c3bbe16 pass..
 
 ## Cause
 

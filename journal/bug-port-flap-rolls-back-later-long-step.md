@@ -10,11 +10,11 @@ MPI's ports lose their link for 0.3 s, which TCP survives. The program makes 100
 0 then works alone for over 15 T (30 s by default), as another component or for an output, before the next epoch is
 saved.
 
-Expected: no rollback, as on 4d09dfa5 and test-core. Got: "rank 1 has made no progress since an outage of a network
+Expected: no rollback, as on 4d09dfa5 and 1c3bbe16. Got: "rank 1 has made no progress since an outage of a network
 port", and the loss of up to an interval. With `--checkpoint-interval never` (INTERVAL=never) the job starts from the
 beginning; by the code, however many hours after the flap.
 
-Frequency: 3 of 3; control 0 of 1; 4d09dfa5 and test-core pass..
+Frequency: 3 of 3; control 0 of 1; 4d09dfa5 and 1c3bbe16 pass..
 
 ## Cause
 

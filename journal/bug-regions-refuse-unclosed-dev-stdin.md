@@ -12,7 +12,7 @@ command of the initialization reads it ('cat /dev/stdin').
 Expected: Status 0, also after a restore, as on both earlier builds, where steps could even go on reading the open
 stream across a restore. Got status 2 at the first checkpoint call. The upgrade note does not mention this stop.
 
-Frequency: 4 of 4; control 0 of 1. 4d09dfa5 and test-core pass..
+Frequency: 4 of 4; control 0 of 1. 4d09dfa5 and 1c3bbe16 pass..
 
 ## Cause
 

@@ -12,7 +12,7 @@ whose buffer already holds all of the input. A node dies.
 Expected: The sum 820, or the stop that the same program gets if it opens the file by name. Got status 0 and 420: the
 restored steps read the first records again.
 
-Frequency: every run; control passes. 4d09dfa5 and test-core fail too..
+Frequency: every run; control passes. 4d09dfa5 and 1c3bbe16 fail too..
 
 ## Cause
 

@@ -12,7 +12,7 @@ backup restart`). The program calls `rename("restart.new", "restart")`.
 Expected: the rename takes effect. Got: it returns 0 and does nothing, and the job ends with status 0. `restart.new`
 stays, and the program reads the user's older file as `restart`.
 
-Frequency: 4 of 4; control 0 of 1. On /work/test-core the variant `copied` is right, and `replaced` stops with status 2
+Frequency: 4 of 4; control 0 of 1. On 1c3bbe16 the variant `copied` is right, and `replaced` stops with status 2
 instead of giving a silent wrong result..
 
 ## Cause

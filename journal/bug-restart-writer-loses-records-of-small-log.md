@@ -13,7 +13,7 @@ bytes afterwards.
 Expected: 40 records. Got 20 and status 0: each checkpoint removes the log, so every record before the last checkpoint
 is lost.
 
-Frequency: 4 of 4; control 0 of 1. 4d09dfa5 and test-core pass..
+Frequency: 4 of 4; control 0 of 1. 4d09dfa5 and 1c3bbe16 pass..
 
 ## Cause
 

@@ -12,7 +12,7 @@ inode before the restore on the same host (memory pressure; the case uses a remo
 Expected: Status 0, as on both earlier builds. Got status 2, "cannot return to the working directory ...: another
 directory has replaced it since the checkpoint".
 
-Frequency: every run; control passes. 4d09dfa5 and test-core pass..
+Frequency: every run; control passes. 4d09dfa5 and 1c3bbe16 pass..
 
 ## Cause
 

@@ -13,7 +13,7 @@ the same.
 Expected: the rank gets the signal once it has its handler again, and the program stops in order with status 0, as on
 4d09dfa5. Got: the rank on the former spare is killed one failure timeout after its start; status 143, no restart file.
 
-Frequency: see the tester's report; 4d09dfa5 and test-core pass..
+Frequency: see the tester's report; 4d09dfa5 and 1c3bbe16 pass..
 
 ## Cause
 

@@ -14,7 +14,7 @@ Expected: the second user's job starts. Got: status 2 for every job of every oth
 further run. `.respare` is sticky, so they cannot remove the marker. Only the owner's removal of the whole job directory
 ends it.
 
-Frequency: 3 of 3; control 0 of 1; 4d09dfa5 and test-core pass..
+Frequency: 3 of 3; control 0 of 1; 4d09dfa5 and 1c3bbe16 pass..
 
 ## Cause
 

@@ -12,7 +12,7 @@ it some steps later.
 Expected: Status 0. Got status 1: 'the directory work is unexpected', 'checkpoints change the output even without a
 restore'. The same for an outside directory: '(outside)/.../out is unexpected'.
 
-Frequency: 4 of 4; control 0 of 1. 4d09dfa5 and test-core pass..
+Frequency: 4 of 4; control 0 of 1. 4d09dfa5 and 1c3bbe16 pass..
 
 ## Cause
 

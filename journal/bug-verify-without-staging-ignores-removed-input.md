@@ -11,7 +11,7 @@ verify-ignores-removed-input with --no-stage-relative-paths: a remainder where t
 Expected: Status 1 and the name. Got 'OK: the program restores exactly', for the wrong removed input and for the wrong
 empty directory.
 
-Frequency: 4 of 4; control 0 of 1. The case exits 0 on 4d09dfa5 and test-core, where the runs change the real launch
+Frequency: 4 of 4; control 0 of 1. The case exits 0 on 4d09dfa5 and 1c3bbe16, where the runs change the real launch
 directory, so that a later run's unlink or mkdir should fail by accident..
 
 ## Cause

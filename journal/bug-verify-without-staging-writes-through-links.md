@@ -12,7 +12,7 @@ whose absolute target is in the launch directory (ln -s $PWD/...), or below such
 
 Expected: The user's restart stays. Got: it is overwritten, and verify says OK.
 
-Frequency: 4 of 4; control 0 of 1. 4d09dfa5 and test-core fail only variant 2..
+Frequency: 4 of 4; control 0 of 1. 4d09dfa5 and 1c3bbe16 fail only variant 2..
 
 ## Cause
 
