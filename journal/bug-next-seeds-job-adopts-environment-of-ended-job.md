@@ -1,0 +1,31 @@
+# Next seeds job adopts environment of ended job
+
+## Found by
+
+Tester of fixes.
+
+## Symptom
+
+A script on each host runs `respare agent --seeds ...` twice in sequence, with any difference in the environment or
+umask. A spare of the first job exits before a member has written the finished marker, and starts its next agent. The
+case delays the marker's write.
+
+Expected: That agent joins the second job, as on both earlier builds. Got status 2: "this agent has adopted the
+environment of job ..., which has since ended; start it again".
+
+Frequency: 4 of 4; control 0 of 1. 4d09dfa5 and test-core pass..
+
+## Cause
+
+cli/src/agent/discovery.rs calls adopt_started_job even if is_earlier_job_running has just returned false (the members
+answer Phase::Ended). The job has no marker yet, so it counts as unfinished, and record_launch refuses the next job
+through ADOPTED_JOB.
+
+## Fix
+
+Open. The finder proposes: Do not adopt from a job whose members report its end, or restore the agent's own environment
+(exec again) when it joins another job than ADOPTED_JOB.
+
+## Test
+
+Case `next-seeds-job-adopts-environment-of-ended-job`, which is expected to fail.
