@@ -21,10 +21,13 @@ UCX_NET_DEVICES among the variables that name a device. No message says which va
 
 ## Fix
 
-Open. The finder proposes: Let an agent keep its OWN value, where it has one, of OMPI_MCA_*_if_include,
-OMPI_MCA_*_if_exclude, FI_*_IFACE, FI_*_DEVICE_NAME, PSM3_NIC, MV2_IBA_HCA, I_MPI_HYDRA_IFACE, MPICH_INTERFACE_HOSTNAME
-and NCCL_SOCKET_IFNAME. It must still adopt the job's value where it has none, as --join does now.
+An agent keeps its own value of the variables that name a network device, and gets the job's where it has none. Other
+settings that differ by host, such as a scratch path, are still the job's, as with `--join`.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `late-seeds-spare-loses-its-mpi-interface`, which is expected to fail.
+Case `late-seeds-spare-loses-its-mpi-interface`.

@@ -23,9 +23,18 @@ through ADOPTED_JOB.
 
 ## Fix
 
-Open. The finder proposes: Do not adopt from a job whose members report its end, or restore the agent's own environment
-(exec again) when it joins another job than ADOPTED_JOB.
+An agent asks the members before it adopts an environment, and keeps its own if the job has ended. If none answers, it
+waits up to three failure timeouts for an answer or the finished marker, and then adopts. If the job ends between an
+answer and the join, the next job still refuses the agent, and names the remedy.
+
+The first attempt adopted only if `is_earlier_job_running` held. That function asks nobody on a shared file system, so
+`seed-spare-environment-changes-result` failed again. The second relied on an answer, which the member that writes the
+marker no longer gives.
+
+## Cost
+
+One status request at the start of a late agent with `--seeds`, and that wait during an outage.
 
 ## Test
 
-Case `next-seeds-job-adopts-environment-of-ended-job`, which is expected to fail.
+Case `next-seeds-job-adopts-environment-of-ended-job`.

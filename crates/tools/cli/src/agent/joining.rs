@@ -4,9 +4,13 @@
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf, absolute};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use respare_agent::admin::AdminRequest;
+use respare_protocol::state::Phase;
 use respare_publisher::directory::OutputDirectory;
+use respare_publisher::has_job_ended;
 use respare_publisher::launch_record::{ADOPTED_JOB, LaunchRecord};
 use respare_slurm::variables::matches_any;
 use respare_types::JobId;
@@ -14,6 +18,7 @@ use rustix::fs::Mode;
 
 use super::AgentArguments;
 use crate::job_directory::{has_other_owner, list_unfinished_jobs};
+use crate::monitor::{JobLocation, NoAnswer};
 use crate::options::JobOptions;
 
 /// The variables that describe a host, a session or a scheduler's job. A `*` ends a prefix.
@@ -23,11 +28,18 @@ const HOST_VARIABLES: &str = "RESPARE_* HOST HOSTNAME TMPDIR DISPLAY KRB5CCNAME 
     LSB_AFFINITY_HOSTFILE LSB_BIND_* LSB_RANK_HOSTFILE FLUX_URI FLUX_JOB_* FLUX_TASK_* FLUX_KVS_* FLUX_PMI_* \
     PALS_* SLINGSHOT_* PMI_* PMIX_* UCX_NET_DEVICES CUDA_VISIBLE_DEVICES ROCR_VISIBLE_DEVICES \
     GPU_DEVICE_ORDINAL ZE_AFFINITY_MASK";
+/// They name network devices. An agent keeps its own value, and otherwise gets the job's.
+const DEVICE_VARIABLES: &str = "OMPI_MCA_btl_tcp_if_* OMPI_MCA_btl_openib_if_* OMPI_MCA_oob_tcp_if_* \
+    FI_TCP_IFACE FI_SOCKETS_IFACE FI_VERBS_IFACE FI_VERBS_DEVICE_NAME FI_CXI_DEVICE_NAME PSM3_NIC \
+    MV2_IBA_HCA I_MPI_HYDRA_IFACE MPICH_INTERFACE_HOSTNAME MPIR_CVAR_NEMESIS_TCP_NETWORK_IFACE \
+    NCCL_SOCKET_IFNAME NCCL_IB_HCA";
 /// They describe the host only if they name a directory; a model's `TEMP` can be a temperature.
 const PATH_VARIABLES: &str = "TMP TEMP";
+const END_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 fn is_job_variable(name: &OsStr, value: &OsStr) -> bool {
     !(matches_any(name, HOST_VARIABLES)
+        || matches_any(name, DEVICE_VARIABLES) && std::env::var_os(name).is_some()
         || matches_any(name, PATH_VARIABLES) && Path::new(value).is_absolute())
 }
 
@@ -68,11 +80,31 @@ impl AgentArguments {
         let directory = OutputDirectory::new(&path, job);
         // Another user's job refuses this agent.
         if !has_other_owner(&directory.staging)
+            && !self.is_job_ending(&path, job)
             && let Some(record) = LaunchRecord::read(&directory.staging)?
         {
             adopt_environment(&directory, &record)?;
         }
         Ok(())
+    }
+
+    /// Returns whether this agent is for the job after `job`, whose members leave before its end is in the
+    /// directory `path`. A job that stays silent without that record counts as running.
+    fn is_job_ending(&self, path: &Path, job: JobId) -> bool {
+        let location = JobLocation::new(path.into(), self.secret_file.clone());
+        let deadline = Instant::now() + 3 * self.job.failure_timeout;
+        while !has_job_ended(path, job) {
+            match location.send_request(AdminRequest::Status) {
+                Ok(view) => {
+                    return view.state.job != job || matches!(view.state.phase, Phase::Ended(_));
+                }
+                Err(error) if !error.is::<NoAnswer>() || Instant::now() >= deadline => {
+                    return false;
+                }
+                Err(_) => std::thread::sleep(END_POLL_INTERVAL),
+            }
+        }
+        true
     }
 
     /// Returns whether a job that has since ended has requested this agent, and prints that.

@@ -56,6 +56,16 @@ pub struct JobView {
     secret: Secret,
 }
 
+/// The context of an error that can pass, unlike a wrong secret.
+#[derive(Debug)]
+pub struct NoAnswer;
+
+impl std::fmt::Display for NoAnswer {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("no agent answers (if the job has ended, use `respare report`)")
+    }
+}
+
 impl JobView {
     /// Returns the batch hosts that the job needs without `leaving_nodes`: that of its owner, and that of each
     /// Slurm job which has both a leaving node and a remaining one.
@@ -252,7 +262,7 @@ impl JobLocation {
                 Some(ConnectError::WrongSecret) => {
                     anyhow!("{} is not the secret of the job on {error}", secret_file.display())
                 }
-                _ => error.context("no agent answers (if the job has ended, use `respare report`)"),
+                _ => error.context(NoAnswer),
             })?;
         Ok(view)
     }

@@ -19,6 +19,7 @@ use respare_types::NodeId;
 use respare_types::signal::JobSignal;
 
 use crate::signals::{format_signal, parse_signal};
+pub use connection::NoAnswer;
 pub use connection::{JobLocation, JobView};
 use metrics::format_metrics;
 use status::Status;
