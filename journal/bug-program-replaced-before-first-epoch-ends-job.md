@@ -29,3 +29,6 @@ Counted: the first seal computes the digests of the user's code files once more.
 ## Test
 
 Case `program-replaced-before-first-epoch-ends-job`.
+
+The variant `regions-launch-early` of `replaced-code-files-keep-first-version` required a refusal for a library that is replaced at that time.
+It now requires the result of the first version.

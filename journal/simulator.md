@@ -309,3 +309,9 @@ Seeds 96,000,000 to 96,999,999 then ran once on 5d81f23, **without a violation**
 Signals then changed, so that they no longer abort an epoch. A range from 97,000,000 had three violations in its first 100,000 schedules, all
 from the checker: if one transition committed an epoch and opened the next, it compared the commit with the signals that preceded the
 next one. Seed 97062665 is a test. After that fix, on a298f12, the first 425,000 seeds from 98,000,000 had no violation.
+
+## A planted bug that the general schedules missed
+
+After the lease and the new verdicts on a lost job had changed the schedules, none of the first 4,000 general ones caught "a new leader waits a whole
+interval to retry an epoch". Its check is unchanged. Of 600 schedules each, the bug shows in 3 of `dead-peer`, 3 of `take-over` and at least 8 of `no-spares`,
+first at seed 43, and in none of five other foci. The test now looks for it in `no-spares`.

@@ -190,13 +190,6 @@ const BUGS: &[PlantedBug] = &[
         violation: "is drained as slow",
     },
     PlantedBug {
-        name: "a new leader waits a whole interval to retry an epoch",
-        file: "coordinator/epochs.rs",
-        original: "state.is_epoch_overdue",
-        replacement: "ORIGINAL && !PLANTED",
-        violation: "is retried",
-    },
-    PlantedBug {
         name: "an error exit fails the job without a probe",
         file: "coordinator/recovery.rs",
         original: "!failure.kind.is_kill()",
@@ -329,6 +322,16 @@ const FOCUSED_BUGS: &[(&str, PlantedBug)] = &[
             original: "filter(|_| can_replace_all)",
             replacement: "filter(|_| can_replace_all || PLANTED)",
             violation: "fenced without a fault",
+        },
+    ),
+    (
+        "no-spares",
+        PlantedBug {
+            name: "a new leader waits a whole interval to retry an epoch",
+            file: "coordinator/epochs.rs",
+            original: "state.is_epoch_overdue",
+            replacement: "ORIGINAL && !PLANTED",
+            violation: "is retried",
         },
     ),
 ];

@@ -50,11 +50,7 @@ def run_variant(variant):
     for minimum_step in [] if is_control else [0] if change == "early" else [0, 110]:
         require_precondition(job.wait_for_saved_step(minimum_step), f"{variant}: {job.get_stderr_tail()}")
         job.kill_node(job.get_live_nodes("worker")[0])
-    result = get_job_result(job)
-    if change == "early" and not is_control:
-        compare_values(variant, (2, True), (result[0], "libforcing.so differs" in job.stderr_path.read_text()))
-    else:
-        compare_values(variant, (0, "1 1 1 1 1"), result)
+    compare_values(variant, (0, "1 1 1 1 1"), get_job_result(job))
 
 
 with ThreadPoolExecutor(3) as executor:
