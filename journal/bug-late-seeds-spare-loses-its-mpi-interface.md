@@ -24,6 +24,8 @@ UCX_NET_DEVICES among the variables that name a device. No message says which va
 An agent keeps its own value of the variables that name a network device, and gets the job's where it has none. Other
 settings that differ by host, such as a scratch path, are still the job's, as with `--join`.
 
+An own `_if_exclude` also keeps the job's `_if_include` out, and the reverse.
+
 ## Cost
 
 None.

@@ -1,4 +1,52 @@
-# The cost of the fixes from 4d09dfa5 to 5fbd75e7
+# The cost of the fixes after 4d09dfa5
+
+At 9c48e2e8, **the recovery of a job that appends to a history takes 11.5 s, against 0.35 s at 4d09dfa5** and 0.33 s at 5fbd75e7.
+It has an `--unprotected-directory` and a failure timeout of 10 s.
+In the scale model, blocking mode loses 16% more run time per epoch and stalls 17% longer. Background mode stalls 9% longer, but its
+run time lost is inside the earlier range, and recoveries take about 1 s as before. Three other medians are worse with no overlap of the ranges by over 5%:
+a job that lists a growing directory (99%), the stalls of a job that writes a large restart (91%, or 40 ms in total), and a process's start in a
+wrapper (7%, or 0.23 ms). The restart's time to write (28%), the job with 2,000 files (14%) and renames per second (14%) are worse with overlapping ranges. No cause was traced.
+
+## At 9c48e2e8
+
+The commands, the workloads and the hardware are those of [the measurement at 5fbd75e7](#at-5fbd75e7), here all on one machine.
+The two commits alternated, three runs each with no warm-up. Figures are in run order, and in seconds unless the row says otherwise. Every job passed its checks.
+The virtual CPUs waited for their host for 10.6, 23.2 and 0.6 s in the runs of 4d09dfa5, and for 4.1, 0.3 and 17.5 s in those of 9c48e2e8.
+
+| Figure | 4d09dfa5 | 9c48e2e8 | Change of the median | Median against 4d09dfa5's range |
+|---|---|---|---|---|
+| Run time lost per epoch | 0.486, 0.613, 0.454 | 0.545, 0.514, 0.468 | +5.8% | inside |
+| Stall | 0.143, 0.147, 0.129 | 0.159, 0.156, 0.147 | +9.1% | **worse** |
+| Save | 0.945, 0.981, 0.925 | 0.966, 0.931, 0.924 | -1.5% | inside |
+| Median recovery | 1.02, 1.07, 1.01 | 0.99, 0.99, 1.01 | -2.9% | better |
+| Slowest recovery | 1.02, 1.18, 1.03 | 1.07, 1.06, 1.07 | +3.9% | inside |
+| Blocking mode: run time lost per epoch | 0.840, 0.897, 0.867 | 1.007, 0.977, 1.003 | +15.7% | **worse** |
+| Blocking mode: stall | 0.674, 0.681, 0.678 | 0.799, 0.774, 0.791 | +16.7% | **worse** |
+| Blocking mode: median recovery | 1.08, 1.00, 1.02 | 1.02, 1.02, 1.04 | +0.0% | inside |
+| Blocking mode: slowest recovery | 1.09, 1.04, 1.03 | 1.04, 1.03, 1.18 | +0.0% | inside |
+| Restart: time to write | 0.114, 0.088, 0.092 | 0.118, 0.099, 0.132 | +28.3% | **worse** |
+| Restart: longest gap between epochs | 2.314, 2.291, 2.303 | 2.295, 2.311, 2.285 | -0.3% | inside |
+| Restart: sum of the job's stalls | 0.044, 0.039, 0.055 | 0.084, 0.082, 0.098 | +90.9% | **worse** |
+| Restart: bytes read per byte of output | 2.012, 2.012, 2.012 | 2.019, 2.020, 2.019 | +0.3% | **worse** |
+| Restart: bytes written per byte of output | 1.008, 1.008, 1.008 | 1.011, 1.012, 1.011 | +0.3% | **worse** |
+| History: time to open | 0.083, 0.081, 0.082 | 0.093, 0.081, 0.078 | -1.2% | inside |
+| History: recovery | 0.345, 0.346, 0.323 | 11.498, 12.260, 11.306 | +3232.8% | **worse** |
+| Creates per second | 4498, 5000, 4491 | 4778, 4623, 4620 | +2.8% | inside |
+| `stat` calls per second | 16153, 17212, 16088 | 14886, 16485, 15646 | -3.1% | **worse** |
+| Renames per second | 4091, 4844, 4389 | 3793, 4291, 3786 | -13.6% | **worse** |
+| Unlinks per second | 2862, 6497, 2940 | 6047, 5871, 3940 | +99.7% | inside |
+| Job with 1 file | 0.726, 0.701, 0.697 | 0.609, 0.719, 0.550 | -13.1% | better |
+| Job with 2,000 files of 32 KiB | 3.395, 3.066, 3.146 | 3.662, 3.149, 3.574 | +13.6% | **worse** |
+| Job with 2,000 files and 200 listings | 5.543, 4.978, 5.153 | 10.880, 9.800, 10.272 | +99.3% | **worse** |
+| 1,000 runs of `/bin/true` | 3.249, 3.073, 3.102 | 3.668, 3.274, 3.329 | +7.3% | **worse** |
+
+The restart job saved 4 epochs in each run of 4d09dfa5, and 5, 4 and 5 at 9c48e2e8, so its median stall per epoch rose from 11 to 20 ms.
+The restart's peak disk use was 1.0 byte per byte of output in all six runs, and the history's disk use 2.0.
+
+The history's recovery is 1.3 to 2.3 s longer than that job's `--failure-timeout 10s`. That job has an `--unprotected-directory`, so its new worker probably waited for
+[the old lease](rank-lease.md#acknowledged-leases), which takes up to 1.4 failure timeouts. The job's events were not kept.
+
+## At 5fbd75e7
 
 In the scale model, only the run time lost per epoch in blocking mode is above the earlier range, with a median 2% higher.
 Three other medians are worse by over 10% with no overlap
@@ -15,7 +63,7 @@ apt-get update && apt-get install -y libopenmpi-dev openmpi-bin iproute2
 cargo build --release --workspace --locked
 ```
 
-## Checkpoints and recovery
+### Checkpoints and recovery
 
 ```sh
 target/release/respare-bench checkpoint-cost
@@ -38,7 +86,7 @@ Each command compares the job's digest with an unprotected job's.
 | Blocking mode: median recovery | 1.05, 1.01, 1.02 | 1.01, 1.10, 1.05 | +2.9% | inside |
 | Blocking mode: slowest recovery | 1.59, 1.02, 1.05 | 1.06, 1.12, 1.07 | +1.9% | inside |
 
-## Files and process starts
+### Files and process starts
 
 | Figure | 4d09dfa5 | 5fbd75e7 | Change of the median | Median against 4d09dfa5's range |
 |---|---|---|---|---|
@@ -62,7 +110,7 @@ The restart's peak disk use was 1.0 byte per byte of output in all six runs, and
 The median rename rate is 11% lower, but the rename and unlink rates vary too much between runs to show a difference.
 The restart job's number of epochs was not recorded, so its sum of stalls gives no stall per epoch.
 
-### Workloads with four ranks
+#### Workloads with four ranks
 
 These C programs ran under `respare run --ranks 4 --checkpoint-interval 2s --failure-timeout 10s --events FILE`, with
 `OMPI_MCA_mpi_yield_when_idle=1`. Flag files in an `--unprotected-directory` start and stop them.
@@ -73,7 +121,7 @@ These C programs ran under `respare run --ranks 4 --checkpoint-interval 2s --fai
 | History | Rank 0 opens a file of 256 MiB with `O_APPEND`, and appends its step number about every 10 ms. Its node gets `SIGKILL` 0.5 s after the second epoch. The recovery lasts from the kill to the first repeated write. | No appended record is missing or repeated |
 | Metadata | After the first epoch, each rank creates 1,000 files of 8 bytes in one directory, then calls `stat`, `rename` and `unlink` on each, with a barrier between the phases. Rates are totals of all ranks. | Every call succeeds, and no file remains |
 
-### Workloads with one rank
+#### Workloads with one rank
 
 Each command ran in an empty directory. The job rows are the wall time of the whole command; the `/bin/true` row is the time that the wrapper prints.
 Afterwards, the names and the contents of all files were compared with the expected ones.

@@ -37,9 +37,16 @@ const DEVICE_VARIABLES: &str = "OMPI_MCA_btl_tcp_if_* OMPI_MCA_btl_openib_if_* O
 const PATH_VARIABLES: &str = "TMP TEMP";
 const END_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Open MPI refuses `_if_include` beside `_if_exclude`, so the two are one setting.
+fn has_own_device(name: &OsStr) -> bool {
+    let name = name.to_string_lossy();
+    let names = [name.replace("_exclude", "_include"), name.replace("_include", "_exclude")];
+    names.iter().any(|name| std::env::var_os(name).is_some())
+}
+
 fn is_job_variable(name: &OsStr, value: &OsStr) -> bool {
     !(matches_any(name, HOST_VARIABLES)
-        || matches_any(name, DEVICE_VARIABLES) && std::env::var_os(name).is_some()
+        || matches_any(name, DEVICE_VARIABLES) && has_own_device(name)
         || matches_any(name, PATH_VARIABLES) && Path::new(value).is_absolute())
 }
 
