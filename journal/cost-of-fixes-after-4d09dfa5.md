@@ -7,6 +7,8 @@ run time lost is inside the earlier range, and recoveries take about 1 s as befo
 a job that lists a growing directory (99%), the stalls of a job that writes a large restart (91%, or 40 ms in total), and a process's start in a
 wrapper (7%, or 0.23 ms). The restart's time to write (28%), the job with 2,000 files (14%) and renames per second (14%) are worse with overlapping ranges. No cause was traced.
 
+The later commit ff7d5000 was measured only [with 1,024 ranks](where-the-time-goes.md#1024-ranks). There a blocking epoch stalls 25% longer than at 4d09dfa5, and a recovery takes no longer.
+
 ## At 9c48e2e8
 
 The commands, the workloads and the hardware are those of [the measurement at 5fbd75e7](#at-5fbd75e7), here all on one machine.

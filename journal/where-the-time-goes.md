@@ -63,3 +63,60 @@ The job's limit of 34 s is its computation (21.2 s), five encodings and copies (
 
 Nothing broke: no run had a wrong digest, a second fence or a rollback beside the kill's. Each repeated one epoch in blocking mode, with the reason "the
 state has outgrown background mode".
+
+## 1,024 ranks
+
+```sh
+ulimit -n $(ulimit -Hn)
+python3 crates/dev/bench/time-profile/time_profile.py --ranks 1024 --state-size 32MiB --steps 40 --timeout 200 -- --ranks-per-node 32 --checkpoint-interval 4s
+```
+
+That is 32 workers of 32 ranks, with 36 GB of state and 32 ranks per CPU. At the peak 9.6 GB were still available. At ff7d5000 the first epoch of each run
+was in background mode, and all later ones in blocking mode.
+
+The table is the run with the median total time, of three at ff7d5000. `memcpy` moved 67 GB/s and TCP 29 GB/s. Times are seconds from the instant in the
+second column. The cut, the encoding and the copy are those of the second epoch.
+
+| Phase | From | 50% | 90% | Last | Last, all runs | Limit | Computing | Coding | Sending | Disk | Idle | Other |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Processes run | launch | 1.30 | 1.53 | 1.75 | 1.75, 1.52, 1.47 | | 0% | 2% | 6% | 0% | 26% | 66% |
+| First step begins | launch | 12.5 | 12.7 | 12.9 | 12.9, 13.5, 12.1 | 65 (`mpiexec`) | 2% | 1% | 7% | 0% | 3% | 87% |
+| Cut | opening of epoch | 1.27 | 1.28 | 1.29 | 1.29, 1.44, 1.60 | 0.54 | 5% | 3% | 5% | 0% | 2% | 84% |
+| Encoding | end of cut | 2.23 | 2.24 | 2.25 | 2.25, 2.24, 2.20 | 1.24 | 0% | 10% | 57% | 0% | 5% | 28% |
+| Copy | commit | 0.73 | 0.88 | 1.13 | 1.13, 1.13, 1.04 | 0.54 | 22% | 2% | 2% | 0% | 2% | 73% |
+| Processes run again | kill | 3.05 | 3.49 | 4.47 | 4.47, 4.62, 4.37 | | 0% | 6% | 25% | 0% | 2% | 67% |
+| Rebuild | kill | 3.50 | 3.50 | 3.50 | 3.50, 3.32, 3.01 | 1.27 | 0% | 6% | 25% | 0% | 2% | 67% |
+| Ranks compute again | kill | 12.8 | 13.0 | 13.2 | 13.2, 12.3, 12.8 | 1.81 | 1% | 2% | 9% | 0% | 1% | 87% |
+| Last step ends | launch | 87.5 | 87.6 | 87.7 | 87.7, 88.3, 81.0 | 34 | 21% | 3% | 17% | 0% | 2% | 57% |
+
+| | 4d09dfa5 | ff7d5000 |
+|---|---|---|
+| Whole job | 89.6, 78.4, 75.7 | 89.1, 89.7, 82.4 |
+| The same steps under `mpiexec`, in the same runs | 103.1, 93.4, 95.3 | 95.6, 95.3, 95.5 |
+| Their computation alone | 20.6, 19.7, 19.4 | 19.8, 19.4, 19.4 |
+| Until all ranks have begun the first step | 15.9, 14.3, 12.1 | 12.9, 13.5, 12.1 |
+| The same under `mpiexec` | 71.2, 62.3, 63.3 | 65.0, 64.8, 64.7 |
+| Saved epochs | 5, 6, 6 | 7, 7, 6 |
+| Stall of the first epoch, in background mode | 8.7, 2.4, 2.2 | 2.8, 2.5, 2.7 |
+| Stall of the first blocking epoch | 2.9, 2.6, 2.6 | 4.8, 4.8, 4.9 |
+| Median stall of a blocking epoch | 2.9, 2.7, 2.8 | 3.5, 3.6, 3.5 |
+| Median `cost_seconds` of a blocking epoch | 4.2, 3.9, 3.9 | 5.4, 5.7, 5.5 |
+| Typical step | 0.73, 0.72, 0.74 | 0.81, 0.79, 0.74 |
+| Slowest of the 40 steps | 17.2, 16.3, 16.8 | 18.1, 16.6, 16.6 |
+| From the kill until all ranks compute | 14.3, 13.0, 13.5 | 13.2, 12.3, 12.8 |
+| Least available memory, GB | 11.1, 11.5, 11.7 | 9.6, 9.8, 9.7 |
+
+The two commits alternated. Each run waited 1.4 to 4.1 CPU seconds for its host.
+
+The job's limit of 34 s is its computation (19.8 s), seven encodings and copies (1.78 s each) and one recovery (1.8 s). It took 2.6 times that.
+
+- **The job ends before `mpiexec`'s only because it starts sooner,** in 13 s against 65 s. From the first step on, it takes 76 s with its epochs and its recovery, and `mpiexec`'s takes 31 s.
+- **A recovery takes 7.3 times its limit.** The rebuild has ended and the processes run after 4.5 s. The other 8.7 s are close to the 11.2 s between the same two
+  points of the launch, and 87% of the CPU time is *other* in both. That is probably MPI's initialization with 32 ranks per CPU; it was not profiled.
+- **A blocking epoch stalls 25% longer than at 4d09dfa5,** and the first one 85% longer, with no overlap of the ranges. The whole job's median is 14% higher, inside the earlier range.
+  No cause was traced.
+- **The encoding is bound by the kernel's network stack,** at 1.8 times the limit, as with ranks of 2 GB.
+- **The longest tail is the start of the processes after the kill:** 1.0 s lie between 90% and the last.
+
+Nothing broke: no run had a wrong digest, a lost rank, a second fence or a rollback beside the kill's. The first run of 4d09dfa5 aborted one epoch, because a rank
+finalized before the cut.
