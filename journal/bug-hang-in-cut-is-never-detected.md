@@ -24,3 +24,7 @@ An `MPI_Finalize` of over 15 failure timeouts on all ranks now counts as a hang.
 ## Test
 
 The case `hang-in-cut-is-never-detected`.
+
+The case needs a rank that waits for another's vote. Since [a rank with rare calls waits for the cut in its call](bug-cut-blocks-job-while-one-rank-sleeps.md),
+that happened only by chance, and the set-up failed in 2 of 8 runs. A fourth rank, which calls MPI every 70 ms, now makes that wait expire: 20 of 20 attempts
+reached the state within 2.7 s of their 8 s. In all recorded runs of both forms, the reset connection between the agents caused the rollback, before the timer for a hang.

@@ -9,10 +9,10 @@ from namespace_cluster import Cluster, run_reference
 RESET_SECONDS, COMPLETION_TIMEOUT = 0.6, int(os.environ.get("COMPLETION_TIMEOUT_SECONDS", "60"))
 build_directory, work_directory, attempt_index = sys.argv[1:]
 is_control = os.environ.get("CONTROL") == "1"
-cluster = Cluster(build_directory, f"{work_directory}/job-{attempt_index}", 7,
-                  ["--ranks", 3, "--checkpoint-interval", "10m" if is_control else "300ms", "--failure-timeout", "800ms"],
+cluster = Cluster(build_directory, f"{work_directory}/job-{attempt_index}", 8,
+                  ["--ranks", 4, "--checkpoint-interval", "10m" if is_control else "300ms", "--failure-timeout", "800ms"],
                   [f"{work_directory}/model"])
-expected = run_reference([f"{work_directory}/model"], 3)
+expected = run_reference([f"{work_directory}/model"], 4)
 cluster.start_agents()
 assert cluster.wait_until(lambda: cluster.read_events("epoch_saved"), 20), "no epoch within 20 s"
 workers = cluster.get_hosts("worker")
