@@ -224,6 +224,7 @@ fn take_part_in_cut(
             Action::Hold => break true,
             Action::Freeze => {
                 is_held.store(true, Relaxed);
+                get_late_cut_state().has_hold_timeout.store(state.control.rank == 0, Relaxed);
                 backoff.spin();
             }
             Action::Finish(Decision::Cut(plan)) => {
@@ -247,6 +248,7 @@ fn take_part_in_cut(
     // A restored rank has a new control block.
     let is_held = if is_at_collective { must_hold } else { was_held && is_cut_requested() };
     get_late_cut_state().is_held.store(is_held, Relaxed);
+    get_late_cut_state().has_hold_timeout.store(is_held, Relaxed);
     pending_collective::activate_offered_calls(state);
     must_hold
 }
@@ -309,6 +311,7 @@ fn advance_negotiation(state: &mut State, is_at_collective: bool) -> Action {
     let action = negotiator.advance(now, activity, || drain::count_outstanding(state));
     state.negotiator = negotiator;
     if matches!(action, Action::Finish(Decision::Cut(_))) {
+        get_late_cut_state().has_hold_timeout.store(false, Relaxed);
         // The children are frozen and need the decision now. Earlier sends may never be received.
         let earlier_sends = std::mem::take(&mut state.control.sends);
         let decisions = state.negotiator.outbox.drain(..);

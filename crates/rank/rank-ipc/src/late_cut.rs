@@ -92,6 +92,8 @@ pub struct LateCutState {
     pub thread_id: AtomicI32,
     /// From the rank: the negotiation of the requested cut holds or freezes it.
     pub is_held: AtomicBool,
+    /// From the rank: its own timeout ends that. Other waits of a cut last forever after a lost message.
+    pub has_hold_timeout: AtomicBool,
     /// The rank sets these three, and the supervisor clears them. An MPI call has served a late cut.
     pub has_served: AtomicBool,
     /// A test or a probe has found nothing.

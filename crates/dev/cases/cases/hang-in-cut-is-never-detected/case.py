@@ -1,4 +1,4 @@
-"""A firewall resets the TCP traffic from one worker to another for 0.6 s, while the ranks negotiate a cut."""
+"""A firewall resets MPI's TCP traffic from one worker to another for 0.6 s, while the ranks negotiate a cut."""
 import os
 import re
 import sys
@@ -17,6 +17,10 @@ cluster.start_agents()
 assert cluster.wait_until(lambda: cluster.read_events("epoch_saved"), 20), "no epoch within 20 s"
 workers = cluster.get_hosts("worker")
 rank_pid = next(event["pid"] for event in cluster.read_events("rank_started") if event["rank"] == 1)
+# A reset between the agents would cause a rollback by itself.
+rank_pids = [event["pid"] for event in cluster.read_events("rank_started")]
+mpi_ports = ", ".join({line.split()[2].rsplit(":", 1)[1] for line in cluster.run_on_host(workers[1], "ss -Htnp state established").splitlines()
+                       if any(f"pid={pid}," in line for pid in rank_pids)})
 
 
 def read_sleep_count():
@@ -24,14 +28,14 @@ def read_sleep_count():
 
 
 def is_rank_waiting_for_cut():
-    """Rank 1 sleeps every 10 ms, unless it has voted for a cut and spins until rank 2 has voted too."""
+    """Rank 1 sleeps every 10 ms, unless it has voted for a cut and spins until ranks 2 and 3 have voted too."""
     sleep_count = read_sleep_count()
     time.sleep(0.08)
     return sleep_count == read_sleep_count() and cluster.read_events("epoch_started", "epoch_saved")[-1]["event"] == "epoch_started"
 
 
 assert is_control or cluster.wait_until(is_rank_waiting_for_cut, 10), "rank 1 did not wait for a cut within 10 s"
-cluster.add_input_rule(workers[1], [workers[0]], "meta l4proto tcp reject with tcp reset")
+cluster.add_input_rule(workers[1], [workers[0]], f"tcp dport {{ {mpi_ports} }} reject with tcp reset")
 time.sleep(RESET_SECONDS)
 cluster.clear_input_rules(workers[1])
 cluster.wait_until(cluster.have_agents_exited, COMPLETION_TIMEOUT)

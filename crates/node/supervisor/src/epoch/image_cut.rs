@@ -51,6 +51,7 @@ impl Worker {
             control.late_cut.is_late.store(false, Relaxed);
             control.late_cut.is_forced.store(false, Relaxed);
             control.late_cut.is_held.store(false, Relaxed);
+            control.late_cut.has_hold_timeout.store(false, Relaxed);
             control.late_cut.partial_collective.store(None);
             control.late_cut.requested_at_nanoseconds.store(now, Relaxed);
             control.set_cut_requested(true);

@@ -8,11 +8,13 @@ pub(crate) mod file_copies;
 mod lost_port;
 mod traffic;
 
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use procfs::process::Process;
 use respare_publisher::file_copy::is_copying_file;
+use respare_rank_ipc::LateCutState;
 use respare_types::ranks::{RankFailure, RankFailureKind};
 use serde::{Deserialize, Serialize};
 
@@ -142,12 +144,21 @@ fn has_computing_thread(process: &RankProcess) -> bool {
 }
 
 impl Worker {
-    /// Returns whether respare itself keeps a local rank from running. That pauses the timers for hangs.
+    /// Returns whether respare itself keeps a local rank from running.
     pub(crate) fn is_any_rank_held(&self) -> bool {
+        self.is_any_rank_held_with(|late_cut| &late_cut.is_held)
+    }
+
+    /// Like `is_any_rank_held`, without the waits of a cut that only another rank's message ends.
+    fn is_hang_timer_paused(&self) -> bool {
+        self.is_any_rank_held_with(|late_cut| &late_cut.has_hold_timeout)
+    }
+
+    fn is_any_rank_held_with(&self, get_flag: fn(&LateCutState) -> &AtomicBool) -> bool {
         is_copying_file()
             || self.list_controls().any(|control| {
                 control.wait_state.is_runtime_working()
-                    || control.is_cut_requested() && control.late_cut.is_held.load(Relaxed)
+                    || control.is_cut_requested() && get_flag(&control.late_cut).load(Relaxed)
             })
     }
 
@@ -199,7 +210,8 @@ impl Worker {
                 || self.find_step_timeout().is_some()
                 || !processes().any(has_computing_thread));
         // A deadlocked program still takes cuts, so they only pause the count.
-        let (is_paused, may_include_cuts) = (self.is_any_rank_held(), self.can_negotiate_cuts());
+        let (is_paused, may_include_cuts) =
+            (self.is_hang_timer_paused(), self.can_negotiate_cuts());
         let has_step_timeout = self.find_step_timeout().is_some();
         let hang = &mut self.hang;
         if has_step_timeout && progress_count != hang.progress_count {
@@ -231,7 +243,7 @@ impl Worker {
     pub(crate) fn confirm_waiting(&mut self) {
         let (key, exchange) = (format!("hung-{}", self.hang.round), self.exchange.clone());
         let HangDetector { history, waiting_time, round_state, .. } = self.hang;
-        let is_hung = round_state == Some(true) && !self.is_any_rank_held();
+        let is_hung = round_state == Some(true) && !self.is_hang_timer_paused();
         let answer = is_hung.then_some(Hang { history, waiting_time });
         self.spawn_task(async move {
             let data = postcard::to_stdvec(&answer).expect("an answer is serializable");
