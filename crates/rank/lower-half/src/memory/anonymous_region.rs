@@ -181,6 +181,7 @@ mod tests {
                 saved_bytes: saved_count * PAGE_BYTES,
                 guard_pages: Vec::new(),
                 modified_pages: Vec::new(),
+                hidden_pages: Vec::new(),
                 tail: Default::default(),
             };
             let mappings = [

@@ -12,22 +12,20 @@ use respare_image_abi::vdso::is_stub;
 use respare_image_abi::{PAGE_BYTES, WINDOW, find_readable_prefix};
 use respare_kernel_state::{PrivateMapping, SharedMapping};
 
-use super::file_tail::{FileTail, MAX_TAIL_BYTES};
+use super::file_tail::{FileTail, MAX_TAIL_BYTES, capture_hidden_pages};
 use super::maps::{
-    MappingStatistics, MapsEntry, PageMap, PageRanges, iterate_entries, list_resident_pages,
+    MappingStatistics, MapsEntry, PageMap, PageRanges, iterate_entries, list_resident_pages, list_shared_pages,
     read_proc_file,
 };
 use super::process_layout::ProcessLayout;
 use super::{
-    AddressSpace, Backing, FileCatalog, SavedMapping, file_copy, name_service, subtract_ranges,
+    AddressSpace, Backing, FileCatalog, SavedMapping, file_copy, name_service, shared_zeros, subtract_ranges,
 };
 
 /// The page map of a larger mapping is read only if `smaps` shows a private page in it.
 const MAX_SCANNED_BYTES: usize = 16 << 30;
 const SHARED_ZEROS_NAME: &[u8] = b"/dev/zero (deleted)";
 const HUGE_ZEROS_NAME: &[u8] = b"/anon_hugepage (deleted)";
-/// A smaller shared anonymous mapping is saved whole.
-const MIN_SPARSE_BYTES: usize = 1 << 20;
 
 /// The upper half at a cut. While it exists, all saved pages are readable.
 pub(crate) struct CapturedMemory {
@@ -87,6 +85,7 @@ pub(crate) fn capture_memory(
             extents: Vec::new(),
             layout,
         },
+        maps: &maps,
         catalog,
         temporary_paths,
         file_indexes: HashMap::new(),
@@ -98,6 +97,8 @@ pub(crate) fn capture_memory(
             .map(|entry| (entry.device, entry.inode))
             .collect(),
         remaining_tail_bytes: MAX_TAIL_BYTES,
+        remaining_hidden_bytes: MAX_TAIL_BYTES,
+        remaining_shared_bytes: MAX_TAIL_BYTES,
         shared_mappings: Vec::new(),
     };
     let mut private_mappings = Vec::new();
@@ -173,6 +174,7 @@ fn convert_entry(entry: &MapsEntry<'_>) -> SharedMapping {
 
 struct Scan<'a> {
     space: AddressSpace,
+    maps: &'a [u8],
     catalog: &'a mut FileCatalog,
     /// The rank or its wrapper script has written these, so no other host has them.
     temporary_paths: &'a [PathBuf],
@@ -185,6 +187,9 @@ struct Scan<'a> {
     /// The devices and inodes of the loader's files, whose mappings never grow.
     code_inodes: HashSet<((u32, u32), u64)>,
     remaining_tail_bytes: usize,
+    remaining_hidden_bytes: usize,
+    /// For the tails of shared anonymous mappings.
+    remaining_shared_bytes: usize,
     shared_mappings: Vec<SharedMapping>,
 }
 
@@ -198,7 +203,9 @@ impl<'a> Scan<'a> {
             b"" | b"[heap]" | b"/dev/zero" if !entry.is_shared => return Ok(Some(Backing::Zeros)),
             name if name.starts_with(b"[anon:") => return Ok(Some(Backing::Zeros)),
             // No member has it, and a child refuses the cut.
-            SHARED_ZEROS_NAME => return Ok(None),
+            SHARED_ZEROS_NAME if entry.is_shared => {
+                return Ok(Some(Backing::SharedZeros { inode: entry.inode, offset: entry.offset }));
+            }
             _ if name_service::is_cache(entry) => return Ok(Some(Backing::InvalidCache)),
             _ => {}
         }
@@ -269,10 +276,10 @@ impl<'a> Scan<'a> {
             {
                 list_resident_pages(range.clone())?
             }
-            None | Some(Backing::HugePages { .. }) => {
+            None | Some(Backing::HugePages { .. } | Backing::SharedZeros { .. }) => {
                 let mut extents = Vec::new();
                 for part in subtract_ranges(range.clone(), &guard_pages) {
-                    match backing.is_none() && is_shared_zeros(entry) {
+                    match is_shared_zeros(entry) && !matches!(backing, Some(Backing::HugePages { .. })) {
                         true => extents.extend(list_shared_pages(&part)?),
                         false => extents.push(find_readable_prefix(&part)?),
                     }
@@ -282,11 +289,20 @@ impl<'a> Scan<'a> {
             Some(_) if entry.is_shared => Vec::new(),
             Some(_) => private_pages,
         };
-        let mut tail = FileTail::default();
+        let (mut tail, mut hidden_pages) = (FileTail::default(), Vec::new());
         if is_file_copy && !self.code_inodes.contains(&(entry.device, entry.inode)) {
             // SAFETY: no thread of the upper half runs.
             tail = unsafe { FileTail::capture(range.end, self.remaining_tail_bytes) }?;
             self.remaining_tail_bytes -= tail.length;
+            let modified_bytes: usize = modified_pages.iter().map(Range::len).sum();
+            if (1..=self.remaining_hidden_bytes).contains(&modified_bytes) {
+                // SAFETY: no thread of the upper half runs.
+                hidden_pages = unsafe { capture_hidden_pages(&range, &modified_pages) }?;
+                self.remaining_hidden_bytes -= modified_bytes;
+            }
+        } else if let Some(Backing::SharedZeros { .. }) = backing {
+            tail = shared_zeros::capture_tail(self.maps, entry, self.remaining_shared_bytes)?;
+            self.remaining_shared_bytes -= tail.pages.len() * PAGE_BYTES;
         }
         self.space.mappings.push(SavedMapping {
             range,
@@ -300,6 +316,7 @@ impl<'a> Scan<'a> {
             saved_bytes: extents.iter().map(Range::len).sum(),
             guard_pages,
             modified_pages,
+            hidden_pages,
             tail,
         });
         self.space.extents.extend(extents.into_iter().filter(|extent| !extent.is_empty()));
@@ -317,19 +334,4 @@ impl<'a> Scan<'a> {
         let get_bytes = |key| statistics.get_bytes(range.start, key);
         Ok(get_bytes("Anonymous:")? + get_bytes("Swap:")? == 0)
     }
-}
-
-/// Returns the pages of a shared anonymous mapping that may hold data.
-fn list_shared_pages(range: &Range<usize>) -> io::Result<Vec<Range<usize>>> {
-    if range.len() >= MIN_SPARSE_BYTES {
-        let pages = list_resident_pages(range.clone())?;
-        // No process uses the mapping now, so a page that has left the memory is still in swap.
-        let is_complete = rustix::system::sysinfo().totalswap == 0
-            || pages == [range.clone()]
-            || MappingStatistics::read()?.get_bytes(range.start, "Swap:")? == 0;
-        if is_complete {
-            return Ok(pages);
-        }
-    }
-    Ok(vec![find_readable_prefix(range)?])
 }

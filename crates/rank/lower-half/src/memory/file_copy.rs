@@ -46,6 +46,8 @@ impl SavedMapping {
             let file = check_result(invoke(libc::SYS_memfd_create, arguments))?;
             let file = File::from_raw_fd(file as i32);
             self.fill_and_map(file.as_raw_fd() as usize, file_bytes)?;
+            let mut pages = self.hidden_pages.iter();
+            pages.try_for_each(|(offset, page)| file.write_all_at(page, *offset as u64))?;
             match self.tail.length > 0 && self.range.len() + self.tail.length <= max_bytes {
                 true => self.append_tail(&file),
                 false => Ok(()),

@@ -1,5 +1,5 @@
-//! Saves the part of a file that follows a private mapping, which `mremap` can add to that mapping. No descriptor
-//! or name may lead to the file any more, so it is read through the mapping.
+//! Saves the parts of a file that a private mapping does not show: those behind its end, which `mremap` can add, and
+//! those under its modified pages. No descriptor or name may lead to the file any more, so it is read through the mapping.
 
 use std::fs::File;
 use std::io;
@@ -14,11 +14,14 @@ use serde_bytes::ByteBuf;
 /// The limit on all tails of a process, which every cut reads. A restored mapping without its tail cannot grow.
 pub(super) const MAX_TAIL_BYTES: usize = 16 << 20;
 
+/// The pages that are not zero, by their offsets.
+pub(super) type SparsePages = Vec<(usize, ByteBuf)>;
+
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct FileTail {
     pub length: usize,
-    /// The pages that are not zero, by their offsets from the end of the mapping.
-    pub pages: Vec<(usize, ByteBuf)>,
+    /// The offsets count from the end of the mapping.
+    pub pages: SparsePages,
 }
 
 impl FileTail {
@@ -52,19 +55,49 @@ impl FileTail {
         if readable == range || readable.is_empty() {
             return Ok(Self::default());
         }
-        // This file also reads pages with `PROT_NONE`.
-        let memory = File::open("/proc/self/mem")?;
-        let mut tail = Self { length: readable.len(), pages: Vec::new() };
-        let mut page = [0; PAGE_BYTES];
-        for offset in (0..tail.length).step_by(PAGE_BYTES) {
-            // Another process can truncate the file.
-            if memory.read_exact_at(&mut page, (range.start + offset) as u64).is_err() {
-                return Ok(Self::default());
-            }
-            if page != [0; PAGE_BYTES] {
-                tail.pages.push((offset, ByteBuf::from(page)));
-            }
-        }
-        Ok(tail)
+        Self::read_extents(readable.clone(), &[readable])
     }
+
+    /// Reads a tail that is mapped at `range`, and has data only in `extents`.
+    pub fn read_extents(range: Range<usize>, extents: &[Range<usize>]) -> io::Result<Self> {
+        let pages = read_pages(range.start, extents)?;
+        Ok(pages.map(|pages| Self { length: range.len(), pages }).unwrap_or_default())
+    }
+}
+
+/// Returns the pages of `extents` by their offsets from `start`, or `None` if another process has truncated the file.
+fn read_pages(start: usize, extents: &[Range<usize>]) -> io::Result<Option<SparsePages>> {
+    // This file also reads pages with `PROT_NONE`.
+    let memory = File::open("/proc/self/mem")?;
+    let (mut pages, mut page) = (Vec::new(), [0; PAGE_BYTES]);
+    for address in extents.iter().flat_map(|extent| extent.clone().step_by(PAGE_BYTES)) {
+        if memory.read_exact_at(&mut page, address as u64).is_err() {
+            return Ok(None);
+        }
+        if page != [0; PAGE_BYTES] {
+            pages.push((address - start, ByteBuf::from(page)));
+        }
+    }
+    Ok(Some(pages))
+}
+
+/// Returns what `modified_pages` would hold after `MADV_DONTNEED`, by their offsets in `mapping`. The result is
+/// empty before Linux 5.13.
+///
+/// # Safety
+/// `mapping` is a whole private mapping of a file, and no other thread uses it.
+pub(super) unsafe fn capture_hidden_pages(
+    mapping: &Range<usize>,
+    modified_pages: &[Range<usize>],
+) -> io::Result<SparsePages> {
+    let (start, length) = (mapping.start, mapping.len());
+    let move_pages = |source, flag, destination| {
+        let flags = (libc::MREMAP_MAYMOVE | flag) as usize;
+        // SAFETY: the pages return to their addresses. Unlike a copy, a move keeps those that a device has pinned.
+        check_result(unsafe { invoke(libc::SYS_mremap, [source, length, length, flags, destination]) })
+    };
+    let Ok(address) = move_pages(start, libc::MREMAP_DONTUNMAP, 0) else { return Ok(Vec::new()) };
+    let result = read_pages(start, modified_pages);
+    move_pages(address, libc::MREMAP_FIXED, start).expect("the kernel can undo the move of a mapping");
+    result.map(Option::unwrap_or_default)
 }

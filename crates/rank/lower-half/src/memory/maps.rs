@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use respare_image_abi::system_call::{check_result, invoke};
-use respare_image_abi::{PAGE_BYTES, WINDOW};
+use respare_image_abi::{PAGE_BYTES, WINDOW, find_readable_prefix};
 pub(super) use respare_output_client::maps::{MapsEntry, iterate_entries};
 
 use super::{HUGE_PAGE_BYTES, subtract_ranges};
@@ -20,6 +20,8 @@ const PAGE_IS_GUARD: u64 = 1 << 58;
 /// These releases have `MADV_GUARD_INSTALL`, and show its pages only as swapped.
 const RELEASES_WITHOUT_GUARD_FLAG: [&[u8]; 2] = [b"6.13.", b"6.14."];
 const PAGES_PER_READ: usize = 8192;
+/// A smaller shared anonymous mapping is saved whole.
+const MIN_SPARSE_BYTES: usize = 1 << 20;
 
 pub(super) fn read_proc_file(name: &str) -> io::Result<Vec<u8>> {
     let mut text = Vec::with_capacity(1 << 16);
@@ -78,6 +80,21 @@ pub(super) fn list_resident_pages(range: Range<usize>) -> io::Result<Vec<Range<u
             .for_each(|(page, _)| append_page(&mut extents, page));
     }
     Ok(extents)
+}
+
+/// Returns the pages of a shared anonymous mapping that may hold data.
+pub(super) fn list_shared_pages(range: &Range<usize>) -> io::Result<Vec<Range<usize>>> {
+    if range.len() >= MIN_SPARSE_BYTES {
+        let pages = list_resident_pages(range.clone())?;
+        // No process uses the mapping now, so a page that has left the memory is still in swap.
+        let is_complete = rustix::system::sysinfo().totalswap == 0
+            || pages == [range.clone()]
+            || MappingStatistics::read()?.get_bytes(range.start, "Swap:")? == 0;
+        if is_complete {
+            return Ok(pages);
+        }
+    }
+    Ok(vec![find_readable_prefix(range)?])
 }
 
 #[derive(Default)]

@@ -11,6 +11,7 @@ mod name_service;
 mod page_reserve;
 mod process_layout;
 mod restore;
+mod shared_zeros;
 mod sharing;
 
 use std::ops::Range;
@@ -56,7 +57,9 @@ struct SavedMapping {
     guard_pages: Vec<Range<usize>>,
     /// With `Backing::FileCopy`, the pages that the process has modified.
     modified_pages: Vec<Range<usize>>,
-    /// With `Backing::FileCopy`, the rest of the file.
+    /// With `Backing::FileCopy`, what the file holds at the addresses of `modified_pages`.
+    hidden_pages: file_tail::SparsePages,
+    /// With `Backing::FileCopy` or `Backing::SharedZeros`, the rest of the file.
     tail: file_tail::FileTail,
 }
 
@@ -66,6 +69,11 @@ enum Backing {
     Zeros,
     /// Zeros, in a mapping that grows downwards.
     Stack,
+    /// Zeros, in a shared anonymous object that no other process has. See [`shared_zeros`].
+    SharedZeros {
+        inode: u64,
+        offset: u64,
+    },
     /// Zeros, in pages of hugetlbfs where the host has enough of them.
     HugePages {
         page_bytes: usize,

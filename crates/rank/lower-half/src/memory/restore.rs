@@ -16,6 +16,7 @@ use super::anonymous_region::{
     AnonymousRegion, exclude_partial_blocks, is_same_region, sort_extents,
 };
 use super::name_service::INVALID_HEADER;
+use super::shared_zeros::join_objects;
 use super::{AddressSpace, Backing, FileCatalog, PageReserve, SavedMapping, subtract_ranges};
 
 /// `vm.mmap_min_addr` protects the first pages.
@@ -82,6 +83,8 @@ impl MemoryRestorer {
             mapping.create(source).map_err(|error| mapping.describe_error(error))?;
         }
         drop(reserve);
+        join_objects(&space.mappings)
+            .map_err(|error| format!("cannot map its shared anonymous memory: {error}"))?;
         // SAFETY: the extents are mapped for writing, and will be overwritten.
         unsafe { exclude_partial_blocks(&extents) };
         Ok(())
@@ -157,7 +160,7 @@ impl SavedMapping {
         let sharing = if self.is_shared { libc::MAP_SHARED } else { MAP_PRIVATE };
         let map_with = |flags| map_range(&self.range, self.get_initial_protection(), flags, source);
         match self.backing {
-            Backing::Zeros | Backing::FileCopy | Backing::File { .. } => {
+            Backing::Zeros | Backing::SharedZeros { .. } | Backing::FileCopy | Backing::File { .. } => {
                 map_with(sharing | MAP_NORESERVE)
             }
             Backing::Stack => map_with(sharing | MAP_NORESERVE | libc::MAP_GROWSDOWN),

@@ -50,6 +50,8 @@ pub struct File {
     split_status: Option<Status>,
     /// The individual pointer in bytes of the view, as the application's calls have moved it.
     counted_position_bytes: i64,
+    /// Whether that count starts at the end of the file, after `MPI_SEEK_END`.
+    is_counted_from_end: bool,
     pointers: restore::Pointers,
 }
 
@@ -107,6 +109,7 @@ pub(crate) fn open(call: Call) -> Outcome {
             uses_shared_pointer: mode & MODE_APPEND != 0,
             split_status: None,
             counted_position_bytes: 0,
+            is_counted_from_end: false,
             pointers: Default::default(),
         };
         let handle = state.files.insert(real, file);
@@ -170,6 +173,7 @@ pub(crate) fn set_view(call: Call) -> Outcome {
         };
         let previous_view = state.files[handle.get_word()].view.replace(view);
         state.files[handle.get_word()].counted_position_bytes = 0;
+        state.files[handle.get_word()].is_counted_from_end = false;
         release_view(state, previous_view);
         add_hints(state, call);
     })

@@ -1,6 +1,7 @@
 //! The individual file pointer. ROMIO derives it from a byte offset, which is ambiguous in a view
 //! whose blocks overlap. So the wrappers count it too.
 
+use super::MODE_READ_ONLY;
 use crate::abi::{Handle, Kind};
 use crate::call::Call;
 use crate::datatype::find_size;
@@ -10,6 +11,7 @@ use crate::{call_real, require_real};
 
 pub(super) const SEEK_SET: i32 = 600;
 const SEEK_CUR: i32 = 602;
+const SEEK_END: i32 = 604;
 
 fn get_element_size(state: &State, handle: Handle) -> i64 {
     let view = state.files[handle].view.as_ref();
@@ -43,8 +45,9 @@ pub(super) fn count_movement(state: &mut State, call: Call, function: Function) 
             state.files[handle].counted_position_bytes.saturating_add(byte_count)
         }
         File_seek => {
-            let is_relative = call.arguments[2].get_integer() == SEEK_CUR;
-            let origin = if is_relative { read_position(state, handle) } else { 0 };
+            let whence = call.arguments[2].get_integer();
+            state.files[handle].is_counted_from_end = whence == SEEK_END;
+            let origin = if whence == SEEK_CUR { read_position(state, handle) } else { 0 };
             let position = origin.saturating_add(call.arguments[1].get_count());
             position.saturating_mul(get_element_size(state, handle))
         }
@@ -60,13 +63,19 @@ pub(super) fn restore_position(state: &State, handle: Handle, reported_position:
     }
     let file = &state.files[handle];
     let counted_position = file.counted_position_bytes / get_element_size(state, handle);
-    if counted_position > 0 {
-        let outcome = call_real!(File_seek, file.real, counted_position, SEEK_SET);
+    // The end of a file that is written can have moved, but its view cannot overlap.
+    let has_count = match file.is_counted_from_end {
+        true => file.mode & MODE_READ_ONLY != 0,
+        false => counted_position > 0,
+    };
+    if has_count {
+        let whence = if file.is_counted_from_end { SEEK_END } else { SEEK_SET };
+        let outcome = call_real!(File_seek, file.real, counted_position, whence);
         if outcome.is_ok() && read_position(state, handle) == reported_position {
             return;
         }
     }
-    if counted_position > 0 || reported_position != 0 {
+    if has_count || reported_position != 0 {
         require_real!(File_seek, file.real, reported_position, SEEK_SET);
     }
 }
