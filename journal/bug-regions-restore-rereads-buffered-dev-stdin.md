@@ -22,9 +22,8 @@ but it has no case and no entry in docs/known-issues.md (step 6).
 
 ## Fix
 
-Open. The finder proposes: Record the unread byte count of each stdio stream on a duplicate of stdin at the first
-checkpoint call, and stop if a step changes it. Fortran units need FTELL or a stop.
+That of [regions-restore-loses-stdin-position](bug-regions-restore-loses-stdin-position.md).
 
 ## Test
 
-Case `regions-restore-rereads-buffered-dev-stdin`, which is expected to fail.
+Case `regions-restore-rereads-buffered-dev-stdin`.

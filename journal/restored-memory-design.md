@@ -13,5 +13,3 @@ Invariant: a restored rank has the mappings and the resident pages of its cut, a
   non-exclusive page is kept whole, since it belongs to a fork or a holder, which shares only whole blocks.
 - **Limits.** There is no reserve of pages under `RLIMIT_DATA` or strict overcommit, and no second thread under `RLIMIT_AS`. Both only
   save time. Dropping the reserve after `ENOMEM` was rejected, since `MPI_Init` on the other thread, or the agent, can get that error first.
-
-Left: the parts of one shared anonymous mapping are separate objects after a restore.

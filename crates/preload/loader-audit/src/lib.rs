@@ -101,10 +101,29 @@ impl State {
         parts.try_for_each(|part| self.held_path.append_text(part)).ok()
     }
 
+    /// If `name` starts with `$ORIGIN` and the caller of `dlopen` was loaded by an alias, stores the path for which it
+    /// stands in `resolved_path`.
+    ///
+    /// # Safety
+    /// `cookie` is that of `la_objsearch`.
+    unsafe fn expand_origin(&mut self, name: &[u8], cookie: *const usize) -> Option<()> {
+        let rest = name.strip_prefix(b"$ORIGIN/").or(name.strip_prefix(b"${ORIGIN}/"))?;
+        // SAFETY: such a name has a caller, for which `la_objopen` has stored 0 or its address.
+        let object = unsafe { (*cookie as *const LinkMap).as_ref() }?;
+        self.resolved_path
+            .assign_parts(&[object.get_name().to_bytes().split_file_name().0, rest])
+            .ok()
+    }
+
     /// Returns the path that the loader must open for `name`. It copies that before the next call.
-    fn translate_name(&mut self, name: &CStr, needs_alias: bool) -> *const c_char {
-        let is_alias = self.resolve_alias(name.to_bytes()).is_some();
-        let name = if is_alias { self.resolved_path.as_c_str() } else { name };
+    fn translate_name(
+        &mut self,
+        name: &CStr,
+        is_expanded: bool,
+        needs_alias: bool,
+    ) -> *const c_char {
+        let is_resolved = is_expanded || self.resolve_alias(name.to_bytes()).is_some();
+        let name = if is_resolved { self.resolved_path.as_c_str() } else { name };
         // `dlopen` passes the held path itself for a relative name, which only the agent can resolve.
         let found = self.list_replacements().enumerate().find(|(_, replacement)| {
             [replacement.path, replacement.held_path].contains(&name.to_bytes())
@@ -124,14 +143,19 @@ impl State {
 export! {
     fn la_version(version: c_uint) -> c_uint = version;
 
-    fn la_objsearch(name: *const c_char, _cookie: *mut usize, flag: c_uint) -> *const c_char =
-        get_state().translate_name(CStr::from_ptr(name), flag == LA_SER_ORIG);
+    fn la_objsearch(name: *const c_char, cookie: *mut usize, flag: c_uint) -> *const c_char = {
+        let (state, name) = (get_state(), CStr::from_ptr(name));
+        let is_expanded = state.expand_origin(name.to_bytes(), cookie).is_some();
+        state.translate_name(name, is_expanded, flag == LA_SER_ORIG)
+    };
 
-    fn la_objopen(object: &LinkMap, _namespace: c_long, _cookie: *mut usize) -> c_uint = {
+    fn la_objopen(object: &LinkMap, _namespace: c_long, cookie: *mut usize) -> c_uint = {
+        *cookie = 0;
         let state = get_state();
         let name = object.get_name().to_bytes();
         if state.resolve_alias(name).is_some() && state.resolved_path.len() <= name.len() {
             object.name.copy_from(state.resolved_path.as_c_pointer(), state.resolved_path.len() + 1);
+            *cookie = (&raw const *object).expose_provenance();
         }
         0
     };

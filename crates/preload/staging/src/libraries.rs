@@ -339,7 +339,36 @@ export! {
     fn __asan_default_options() -> Text = c"verify_asan_link_order=0".as_ptr();
 }
 
+/// Replaces the directory of an alias of `respare-loader-audit` with that of the object's own name, which is shorter.
+///
+/// # Safety
+/// `origin` holds the result of `RTLD_DI_ORIGIN` for `object`.
+unsafe fn resolve_origin_alias(object: &LinkMap, origin: *mut u8) {
+    // SAFETY: the caller guarantees it.
+    let alias = unsafe { CStr::from_ptr(origin.cast()) }.to_bytes();
+    let directory = object.get_name().to_bytes().split_file_name().0;
+    let directory = directory.strip_suffix(b"/").filter(|it| !it.is_empty()).unwrap_or(directory);
+    if alias.starts_with(b"/proc/")
+        && alias.ends_with(b"/./../fd")
+        && directory.len() <= alias.len()
+    {
+        // SAFETY: the buffer holds a longer string.
+        unsafe {
+            origin.copy_from(directory.as_ptr(), directory.len());
+            origin.add(directory.len()).write(0);
+        }
+    }
+}
+
 interpose! {
+    // glibc's handle is the object's `link_map`.
+    fn dlinfo(handle: Opaque, request: c_int, result: Opaque) -> c_int = |next| {
+        let status = next(handle, request, result);
+        if status == 0 && request == libc::RTLD_DI_ORIGIN {
+            resolve_origin_alias(&*handle.cast(), result.cast());
+        }
+        status
+    };
     fn dlclose(handle: Opaque) -> c_int = |next| {
         check_dependencies();
         next(handle)

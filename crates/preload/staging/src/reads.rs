@@ -2,7 +2,7 @@
 
 use core::ffi::c_int;
 use core::sync::atomic::Ordering::Relaxed;
-use core::sync::atomic::{AtomicI32, AtomicU8, AtomicU64};
+use core::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU64};
 
 use libc::off_t;
 use respare_interpose::{ByteString, PathBuffer, SavedErrno, declare_next, interpose};
@@ -30,6 +30,9 @@ enum WatchState {
 
 /// By descriptor number.
 static STATES: [AtomicU8; 1 << 16] = [const { AtomicU8::new(WatchState::Unknown as u8) }; _];
+
+/// Whether the program has read descriptor 0, or has duplicated it. The `fstat` of gfortran and Python does not count.
+pub(crate) static HAS_USED_STDIN: AtomicBool = AtomicBool::new(false);
 
 struct Watch {
     descriptor: AtomicI32,
@@ -60,11 +63,6 @@ pub(crate) fn watch_reads(descriptor: c_int, is_watched: bool) {
             Relaxed,
         );
     }
-}
-
-/// Returns `false` if this process has not read through `descriptor`.
-pub(crate) fn may_have_read(descriptor: c_int) -> bool {
-    STATES.get(descriptor as usize).is_none_or(|it| it.load(Relaxed) != WatchState::Unknown as u8)
 }
 
 /// Adds the length and the times of the file `name` in `directory` to `hash`.
@@ -161,6 +159,9 @@ pub(crate) fn prepare_read(descriptor: c_int) {
 
 /// Returns the result of `read`, which reads from `descriptor`.
 pub(crate) fn read_watched<T>(descriptor: c_int, read: impl FnOnce() -> T) -> T {
+    if descriptor == libc::STDIN_FILENO {
+        HAS_USED_STDIN.store(true, Relaxed);
+    }
     prepare_read(descriptor);
     read()
 }

@@ -22,22 +22,20 @@ use crate::{Error, Result};
 /// Completes "cannot ..." for the errors of [`RegionsOutput`].
 const STAGE_OUTPUT: &str = "stage the program's output";
 const MAP_BUFFER: &str = "map a snapshot buffer";
-/// The region for [`encode_changed_names`]. No name of the C API contains a null byte.
-const NAMES_REGION: &str = "\0held files";
+/// The regions for [`encode_changed_names`] and [`RegionsOutput::encode_stdin_position`]. No name of the C API
+/// contains a null byte.
+const INTERNAL_REGIONS: [&str; 2] = ["\0held files", "\0stdin position"];
 
-/// Describes `regions`, and `changed_names` unless that is empty.
-fn create_live_state<'a>(
+/// The contents of [`INTERNAL_REGIONS`]. A snapshot omits the empty ones.
+type InternalContents = [Vec<u8>; 2];
+
+fn add_internal_regions<'a>(
     mut regions: Vec<RegionView<'a>>,
-    changed_names: &'a mut [u8],
-) -> LiveState<'a> {
-    add_names_region(&mut regions, changed_names);
-    LiveState::new(regions)
-}
-
-fn add_names_region<'a>(regions: &mut Vec<RegionView<'a>>, changed_names: &'a mut [u8]) {
-    if !changed_names.is_empty() {
-        regions.push(RegionView::from_slice(NAMES_REGION, changed_names));
-    }
+    contents: &'a mut InternalContents,
+) -> Vec<RegionView<'a>> {
+    let internal = INTERNAL_REGIONS.into_iter().zip(contents).filter(|(_, it)| !it.is_empty());
+    regions.extend(internal.map(|(name, bytes)| RegionView::from_slice(name, bytes)));
+    regions
 }
 
 /// A saved snapshot whose region table has been verified.
@@ -55,6 +53,8 @@ struct Timeline {
     /// Present from its arrival until the first checkpoint call.
     saved: Option<SavedSnapshot>,
     has_restored_regions: bool,
+    /// For [`RegionsOutput::restore_stdin_position`].
+    stdin_position: Vec<u8>,
     has_requested_restart_files: bool,
     next_call: u64,
     is_stop_requested: bool,
@@ -190,9 +190,9 @@ impl ProtectedRank {
         while self.wait_for_saved_snapshot()?.is_some()
             && let Some(SavedSnapshot { source, file, table }) = &self.timeline.saved
         {
-            self.output.restored_names = vec![0; table.get_size(NAMES_REGION).unwrap_or(0)];
-            let mut regions = regions.to_vec();
-            add_names_region(&mut regions, &mut self.output.restored_names);
+            let mut contents =
+                INTERNAL_REGIONS.map(|name| vec![0; table.get_size(name).unwrap_or(0)]);
+            let regions = add_internal_regions(regions.to_vec(), &mut contents);
             let ordered_regions = match_regions(table, &regions)?;
             let snapshot =
                 self.mappings.map_snapshot(source, file).map_err(Error::wrap_io(MAP_BUFFER))?;
@@ -200,6 +200,7 @@ impl ProtectedRank {
                 scatter_regions(table, &snapshot, &ordered_regions).is_ok();
             self.mappings.release_scarce_addresses();
             if self.timeline.has_restored_regions {
+                [self.output.restored_names, self.timeline.stdin_position] = contents;
                 break;
             }
             self.timeline.saved = None;
@@ -217,6 +218,10 @@ impl ProtectedRank {
             self.flush_output();
         }
         self.output.enter_step(step).map_err(Error::wrap_io(STAGE_OUTPUT))?;
+        if call == 0 {
+            let result = self.output.restore_stdin_position(&self.timeline.stdin_position);
+            result.map_err(Error::wrap_io("restore the position in stdin"))?;
+        }
         self.timeline.next_call = call + 1;
         self.link.control.lease.wait_until_valid();
         Ok(self.link.control.enter_call(call))
@@ -227,8 +232,9 @@ impl ProtectedRank {
     fn finish_initialization(&mut self, step: u64) -> Result<()> {
         let Some(resume) = self.timeline.resume else { return Ok(()) };
         let saved = self.wait_for_saved_snapshot()?.expect("the rank resumes");
-        let has_names = saved.table.get_size(NAMES_REGION).is_some();
-        let has_regions = saved.table.entries.len() > usize::from(has_names);
+        let internal_count =
+            INTERNAL_REGIONS.iter().filter_map(|name| saved.table.get_size(name)).count();
+        let has_regions = saved.table.entries.len() > internal_count;
         let entries = saved.source.restart_directory.as_ref().map(std::fs::read_dir).transpose();
         // A program that has read its restart files may have removed their directory.
         let has_files = entries.map_or(true, |entries| entries.into_iter().flatten().count() > 0);
@@ -241,7 +247,7 @@ impl ProtectedRank {
         } else if step != resume.step.0 {
             format!("the first checkpoint call has step {step}; it must have the restored step")
         } else {
-            if has_names && !self.timeline.has_restored_regions {
+            if internal_count > 0 && !self.timeline.has_restored_regions {
                 self.restore(&[])?;
             }
             self.timeline.saved = None;
@@ -266,8 +272,8 @@ impl ProtectedRank {
             return Err(Error::Rollback);
         }
         self.flush_output();
-        let mut changed_names = encode_changed_names();
-        let state = create_live_state(regions, &mut changed_names);
+        let mut contents = self.encode_internal_regions()?;
+        let state = LiveState::new(add_internal_regions(regions, &mut contents));
         self.mappings.release_scarce_addresses();
         self.link.control.has_left_barrier.store(false, SeqCst);
         self.link.send(&RankMessage::ArrivedAtLimit(CallArrival {
@@ -280,6 +286,11 @@ impl ProtectedRank {
         }))?;
         self.serve_requests(&state)?;
         Ok(self.timeline.restart_write_directory.is_some())
+    }
+
+    fn encode_internal_regions(&self) -> Result<InternalContents> {
+        let position = self.output.encode_stdin_position();
+        Ok([encode_changed_names(), position.map_err(Error::wrap_io("inspect stdin"))?])
     }
 
     pub fn get_restart_write_directory(&self) -> Option<&PathBuf> {
@@ -296,8 +307,8 @@ impl ProtectedRank {
         self.output
             .finish_restart_files(directory.as_deref())
             .map_err(Error::wrap_io(STAGE_OUTPUT))?;
-        let mut changed_names = encode_changed_names();
-        let state = create_live_state(regions, &mut changed_names);
+        let mut contents = self.encode_internal_regions()?;
+        let state = LiveState::new(add_internal_regions(regions, &mut contents));
         self.link.send(&RankMessage::RestartFilesWritten { is_valid, size: state.get_size() })?;
         self.serve_requests(&state)
     }

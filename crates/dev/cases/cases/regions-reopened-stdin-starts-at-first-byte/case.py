@@ -1,4 +1,4 @@
-"""A program's two opens must survive a restore. No snapshot has the position after a step's read, so that must stop the job."""
+"""A program's two opens must survive a restore. A step's open continues at the next byte."""
 import pathlib
 import sys
 
@@ -20,6 +20,6 @@ job.kill_node(job.get_live_nodes("worker")[0])
 compare_values("two opens", (0, "1.5 2.5"), (job.wait_for_exit(), job.stdout_path.read_text().strip()))
 
 job = Job(work_directory, work_directory / "step", options, [model, "/dev/fd/0", "step"], gate_steps=[20])
-job.wait_for_saved_step(20)
-compare_values("open in a step", (2, True), (job.wait_for_exit(), "position in stdin" in job.stderr_path.read_text()))
+require_precondition(job.wait_for_saved_step(20), job.get_stderr_tail())
+compare_values("open in a step", (0, "1.5 2.5 3.5"), (job.wait_for_exit(), job.stdout_path.read_text().strip()))
 exit_with_result()

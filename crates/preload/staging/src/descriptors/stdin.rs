@@ -2,22 +2,19 @@
 //! does for the pipe of `mpiexec`, so it returns a duplicate.
 
 use core::ffi::{CStr, c_int};
-use core::sync::atomic::AtomicBool;
 use core::sync::atomic::Ordering::Relaxed;
 
 use libc::STDIN_FILENO;
 use respare_interpose::{SavedErrno, export, get_variable, parse_number};
 
 use crate::file_locks::replace_locked_descriptor;
+use crate::kernel;
 use crate::process_links::split_own_link;
-use crate::{kernel, reads};
-
-/// Whether the program has duplicated descriptor 0, and so can have read it through another.
-static IS_DUPLICATED: AtomicBool = AtomicBool::new(false);
+use crate::reads::HAS_USED_STDIN;
 
 pub(super) fn note_duplicate(descriptor: c_int) {
     if descriptor == STDIN_FILENO {
-        IS_DUPLICATED.store(true, Relaxed);
+        HAS_USED_STDIN.store(true, Relaxed);
     }
 }
 
@@ -45,6 +42,5 @@ pub(super) fn share_position(descriptor: c_int, path: &CStr) -> bool {
 
 export! {
     // Returns whether a buffer of this process can hold bytes of descriptor 0.
-    fn respare_staging_has_read_stdin() -> c_int =
-        (IS_DUPLICATED.load(Relaxed) || reads::may_have_read(STDIN_FILENO)).into();
+    fn respare_staging_has_read_stdin() -> c_int = HAS_USED_STDIN.load(Relaxed).into();
 }

@@ -107,6 +107,19 @@ impl Trap {
         unsafe { call_kernel!(libc::SYS_rt_sigaction, number, address, previous, size) }
     }
 
+    /// Returns whether the child of this `clone3` can return through the handler.
+    fn is_fork(&self) -> bool {
+        const CLONE_CLEAR_SIGHAND: u64 = 1 << 32;
+        const OTHER_FLAGS: u64 = (libc::CLONE_VM | libc::CLONE_SETTLS) as u64 | CLONE_CLEAR_SIGHAND;
+        let [address, size, ..] = self.arguments;
+        address != 0 && size as usize >= size_of::<[u64; 8]>() && {
+            // SAFETY: this argument points to a `struct clone_args`.
+            let [flags, _, _, _, _, stack] =
+                unsafe { (address as *const [u64; 6]).read_unaligned() };
+            flags & OTHER_FLAGS == 0 && stack == 0
+        }
+    }
+
     /// `errno` is reached only through the thread pointer, so this must stay a separate function.
     #[inline(never)]
     fn stage_call(&self) -> c_long {
@@ -153,6 +166,8 @@ pub(super) unsafe fn serve_trapped_call(information: &SignalInformation, context
     let result = match trap.number {
         libc::SYS_rt_sigprocmask if trap.is_native => Ok(trap.change_signal_mask(mask)),
         libc::SYS_rt_sigaction if trap.is_native => Ok(trap.change_signal_action()),
+        // The caller then uses `clone`, as it does before Linux 5.3 and in most containers.
+        libc::SYS_clone3 if trap.is_native && !trap.is_fork() => Ok(-c_long::from(libc::ENOSYS)),
         _ if has_foreign_thread_pointer() => call_on_new_stack(refuse_foreign_thread),
         _ if free_size < signal_stack.ss_size => {
             let free_stack = libc::stack_t {

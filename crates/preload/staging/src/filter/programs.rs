@@ -202,6 +202,8 @@ fn emit_reading_test(program: &mut Assembler, to_end: u8) {
     program.branch_on(Equal, 0, to_end, 0);
     program.return_action(ALLOW);
     emit_number_tests(program, PATH_CALLS, to_end);
+    // Only the handler can read its arguments.
+    emit_number_tests(program, &[SYS_clone3], to_end);
     // A reader is checked when it is closed, and the mask of an action must not hold `SIGSYS`.
     emit_number_tests(program, &[SYS_close, SYS_rt_sigaction], to_end);
     // Go and LeakSanitizer block `SIGSYS` inline.
@@ -266,7 +268,7 @@ fn emit_decision(program: &mut Assembler) {
     program.return_action(TRAP);
 }
 
-pub(super) const MAX_FIRST_FILTER_LENGTH: usize = 208;
+pub(super) const MAX_FIRST_FILTER_LENGTH: usize = 209;
 
 /// A call without a rule reads only its number, so kernels from 5.11 on skip the filter for it.
 pub(super) fn emit_first_filter(program: &mut Assembler) {

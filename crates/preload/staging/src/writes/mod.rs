@@ -228,7 +228,7 @@ pub(crate) unsafe fn log_system_call(number: c_long, arguments: &Arguments) {
         libc::SYS_copy_file_range => invalidate_append_log(third),
         libc::SYS_fcntl if second == libc::F_SETFL => appends::check_new_status_flags(first, third),
         libc::SYS_mmap => _ = log_mapping(fourth, fifth),
-        libc::SYS_truncate | libc::SYS_clone => note_unlogged_writes(),
+        libc::SYS_truncate | libc::SYS_clone | libc::SYS_clone3 => note_unlogged_writes(),
         #[cfg(target_arch = "x86_64")]
         libc::SYS_fork => note_unlogged_writes(),
         // SAFETY: the caller guarantees it.

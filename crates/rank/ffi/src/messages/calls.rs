@@ -93,6 +93,10 @@ struct Abi {
     status_ignore: usize,
     status_bytes: usize,
     source_offset: usize,
+    /// `MPI_ERR_TRUNCATE`
+    truncation_class: c_int,
+    /// `MPI_ERR_IN_STATUS`
+    in_status_class: c_int,
     /// Replaces an `MPI_Test_cancelled` that a static library has not contributed to the executable.
     test_cancelled: Option<Query>,
 }
@@ -104,6 +108,8 @@ const OPEN_MPI_ABI: Abi = Abi {
     status_ignore: 0,
     status_bytes: 24,
     source_offset: 0,
+    truncation_class: 15,
+    in_status_class: 18,
     test_cancelled: Some(test_cancelled_flag::<3>),
 };
 const MPICH_ABI: Abi = Abi {
@@ -113,6 +119,8 @@ const MPICH_ABI: Abi = Abi {
     status_ignore: 1,
     status_bytes: 20,
     source_offset: 8,
+    truncation_class: 14,
+    in_status_class: 17,
     test_cancelled: Some(test_cancelled_flag::<1>),
 };
 /// The ABI of MPI 5. Its error classes of invalid arguments have the numbers of Open MPI.
@@ -123,11 +131,16 @@ const STANDARD_ABI: Abi = Abi {
     status_ignore: 0,
     status_bytes: 32,
     source_offset: 0,
+    truncation_class: 15,
+    in_status_class: 19,
     test_cancelled: None,
 };
 pub(crate) const STANDARD_COMM_WORLD: usize = 0x101;
 const STANDARD_APPNUM_KEYVAL: c_int = 505;
 const STANDARD_LAST_ERROR_CODE: c_int = 0x3fff;
+
+/// The bits of an error code that hold its class. Open MPI returns the class itself.
+const ERROR_CLASS_MASK: c_int = 0x7f;
 
 /// Holds an `MPI_Status` of any ABI.
 type Status = [u64; 4];
@@ -512,7 +525,10 @@ impl Call {
             FreeCommunicator => drop(lock_ledger().communicators.remove(&self.read_handle(0, 0))),
             _ => {}
         }
-        self.forward()?;
+        let result = self.forward();
+        if result.is_err_and(|error_code| !self.is_message_consumed(error_code)) {
+            return result;
+        }
         match operation {
             GetAttribute | GetFortranAttribute { .. } => self.override_attribute(operation),
             Send => self.count_transfer(self.describe_send(5)),
@@ -586,7 +602,18 @@ impl Call {
             }
             _ => {}
         }
-        Ok(())
+        result
+    }
+
+    /// A receive whose buffer is too short has still matched its message.
+    fn is_message_consumed(&self, error_code: c_int) -> bool {
+        error_code == 0 || error_code & ERROR_CLASS_MASK == self.library.abi.truncation_class
+    }
+
+    fn read_status_error(&self, index: usize) -> c_int {
+        let fields = (self.get_status(index) + self.library.abi.source_offset) as *const c_int;
+        // SAFETY: MPI has filled this status. In all ABIs the error follows the source and the tag.
+        unsafe { fields.add(2).read() }
     }
 
     fn is_flag_set(&self, flag: Option<usize>) -> bool {
@@ -606,11 +633,16 @@ impl Call {
             return self.forward();
         }
         self.provide_statuses(receives.len());
-        match operation {
+        let result = match operation {
             Operation::CompleteAll { is_array: true, .. } | Operation::CompleteSome => {
-                self.forward_with_statuses(receives.len())?;
+                self.forward_with_statuses(receives.len())
             }
-            _ => self.forward()?,
+            _ => self.forward(),
+        };
+        let error_code = result.err().unwrap_or(0);
+        let has_status_errors = error_code & ERROR_CLASS_MASK == self.library.abi.in_status_class;
+        if !has_status_errors && !self.is_message_consumed(error_code) {
+            return result;
         }
         // `MPI_UNDEFINED` is negative. A status has the position of its index in this list.
         let completed_indexes: Vec<c_int> = match operation {
@@ -624,11 +656,14 @@ impl Call {
             _ => Vec::new(),
         };
         for (position, index) in completed_indexes.into_iter().enumerate() {
-            if let Some(&Some((handle, request))) = receives.get(index as usize) {
+            if let Some(&Some((handle, request))) = receives.get(index as usize)
+                && (!has_status_errors
+                    || self.is_message_consumed(self.read_status_error(position)))
+            {
                 lock_ledger().finish_request(handle, request);
                 self.count_completion(request.transfer, self.get_status(position));
             }
         }
-        Ok(())
+        result
     }
 }

@@ -14,12 +14,13 @@ use respare_kernel_state::{PrivateMapping, SharedMapping};
 
 use super::file_tail::{FileTail, MAX_TAIL_BYTES, capture_hidden_pages};
 use super::maps::{
-    MappingStatistics, MapsEntry, PageMap, PageRanges, iterate_entries, list_resident_pages, list_shared_pages,
-    read_proc_file,
+    MappingStatistics, MapsEntry, PageMap, PageRanges, iterate_entries, list_resident_pages,
+    list_shared_pages, read_proc_file,
 };
 use super::process_layout::ProcessLayout;
 use super::{
-    AddressSpace, Backing, FileCatalog, SavedMapping, file_copy, name_service, shared_zeros, subtract_ranges,
+    AddressSpace, Backing, FileCatalog, SavedMapping, file_copy, name_service, shared_zeros,
+    subtract_ranges,
 };
 
 /// The page map of a larger mapping is read only if `smaps` shows a private page in it.
@@ -279,7 +280,9 @@ impl<'a> Scan<'a> {
             None | Some(Backing::HugePages { .. } | Backing::SharedZeros { .. }) => {
                 let mut extents = Vec::new();
                 for part in subtract_ranges(range.clone(), &guard_pages) {
-                    match is_shared_zeros(entry) && !matches!(backing, Some(Backing::HugePages { .. })) {
+                    match is_shared_zeros(entry)
+                        && !matches!(backing, Some(Backing::HugePages { .. }))
+                    {
                         true => extents.extend(list_shared_pages(&part)?),
                         false => extents.push(find_readable_prefix(&part)?),
                     }

@@ -94,10 +94,13 @@ pub(super) unsafe fn capture_hidden_pages(
     let move_pages = |source, flag, destination| {
         let flags = (libc::MREMAP_MAYMOVE | flag) as usize;
         // SAFETY: the pages return to their addresses. Unlike a copy, a move keeps those that a device has pinned.
-        check_result(unsafe { invoke(libc::SYS_mremap, [source, length, length, flags, destination]) })
+        check_result(unsafe {
+            invoke(libc::SYS_mremap, [source, length, length, flags, destination])
+        })
     };
     let Ok(address) = move_pages(start, libc::MREMAP_DONTUNMAP, 0) else { return Ok(Vec::new()) };
     let result = read_pages(start, modified_pages);
-    move_pages(address, libc::MREMAP_FIXED, start).expect("the kernel can undo the move of a mapping");
+    move_pages(address, libc::MREMAP_FIXED, start)
+        .expect("the kernel can undo the move of a mapping");
     result.map(Option::unwrap_or_default)
 }

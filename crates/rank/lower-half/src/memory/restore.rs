@@ -160,9 +160,10 @@ impl SavedMapping {
         let sharing = if self.is_shared { libc::MAP_SHARED } else { MAP_PRIVATE };
         let map_with = |flags| map_range(&self.range, self.get_initial_protection(), flags, source);
         match self.backing {
-            Backing::Zeros | Backing::SharedZeros { .. } | Backing::FileCopy | Backing::File { .. } => {
-                map_with(sharing | MAP_NORESERVE)
-            }
+            Backing::Zeros
+            | Backing::SharedZeros { .. }
+            | Backing::FileCopy
+            | Backing::File { .. } => map_with(sharing | MAP_NORESERVE),
             Backing::Stack => map_with(sharing | MAP_NORESERVE | libc::MAP_GROWSDOWN),
             Backing::HugePages { page_bytes } => {
                 // The call reserves the pages, so that it fails if the host has too few.

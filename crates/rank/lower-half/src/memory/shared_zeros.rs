@@ -27,7 +27,8 @@ impl Alias {
     }
 
     fn create_object(length: usize) -> io::Result<Self> {
-        let (protection, flags) = (PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE);
+        let (protection, flags) =
+            (PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE);
         let arguments = [0, length, protection as usize, flags as usize, usize::MAX, 0];
         // SAFETY: the call replaces no mapping.
         let start = check_result(unsafe { invoke(libc::SYS_mmap, arguments) })?;
