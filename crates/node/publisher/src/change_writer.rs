@@ -478,6 +478,7 @@ impl<'a> ChangeWriter<'a> {
         if self.saved_at.is_none() {
             return Err(error);
         }
+        crate::late_conflict::record_late_conflict(self.lock, &error)?;
         let directory = self.directory.state_root.display();
         tracing::warn!("{error}; the job's version of that file stays below {directory}");
         Ok(())
