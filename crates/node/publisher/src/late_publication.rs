@@ -18,9 +18,11 @@ use crate::change_writer::ChangeWriter;
 use crate::copied_publication::{is_extended_by_change, restore_sealed_attributes};
 use crate::directory::{OutputDirectory, get_staging_path, is_absent};
 use crate::error::{IoContext, OutputError, Result};
-use crate::journal::Journal;
+use crate::journal::{EventKind, Journal};
+use crate::late_conflict::record_late_conflict;
 use crate::name::OutputName;
 use crate::order::{self, order_changes};
+use crate::other_writers::report_conflict;
 use crate::progress::{Progress, find_step_mount};
 use crate::record::{Change, ChangeKind};
 use crate::replay::Replay;
@@ -104,18 +106,32 @@ fn list_steps<'a>(changes: &'a [Change], replay: Option<&Replay<'a>>) -> Vec<Ste
 }
 
 /// Returns whether `change` only adds bytes at the end of a file.
-fn is_pure_append(Change { kind, history, .. }: &Change) -> bool {
-    // The first extent starts with the old bytes of its block, which only `O_APPEND` is known to keep.
+fn is_pure_append(Change { name, kind, history, .. }: &Change, journal: &Journal) -> bool {
+    let is_log = || {
+        let mut events = journal.events.iter().filter(|event| event.name == *name);
+        // The epoch that closes a file of an earlier one can complete a restart, and update its pointer.
+        let is_completed = history.get_completion().is_some()
+            && !events
+                .clone()
+                .min_by_key(|event| event.position)
+                .is_some_and(|event| matches!(event.kind, EventKind::Open(_)));
+        !journal.has_overflowed
+            && !is_completed
+            && !events.any(|event| {
+                matches!(event.kind, EventKind::Overwrite { .. } | EventKind::UnsavedOverwrite)
+            })
+    };
+    // The first extent starts with the old bytes of its block, so the extents do not show that those are kept.
     matches!(kind, ChangeKind::Patch { content, previous_length, length, .. }
         if length >= previous_length
-            && history.is_appended
-            && content.extents.iter().all(|it| it.offset + it.length > *previous_length))
+            && content.extents.iter().all(|it| it.offset + it.length > *previous_length)
+            && (history.is_appended || length > previous_length && is_log()))
 }
 
 impl<'a> ChangeWriter<'a> {
     /// Returns whether `change` appends to a file that the user has removed since the job stopped.
     pub(crate) fn is_skipped_append(&self, change: &Change) -> bool {
-        self.kept_names.contains(&change.name) && is_pure_append(change)
+        self.kept_names.contains(&change.name) && matches!(change.kind, ChangeKind::Patch { .. })
     }
 
     /// Returns whether to publish the rest of `epoch`.
@@ -149,8 +165,8 @@ impl<'a> ChangeWriter<'a> {
         }
         let mut applied =
             HashMap::<_, _>::from_iter(applied.iter().map(|(change, file)| (&change.name, *file)));
-        let (mut visited_names, mut present_names, mut has_conflict) =
-            (HashSet::new(), Vec::new(), false);
+        let (mut visited_names, mut present_names, mut conflicting_name) =
+            (HashSet::new(), Vec::new(), None);
         let (mut has_applied_file, mut has_kept_file, mut removed_logs) =
             (false, false, Vec::new());
         for &((change @ Change { name, history, .. }, file), may_be_applied) in &pending {
@@ -167,7 +183,7 @@ impl<'a> ChangeWriter<'a> {
                     || self.has_replaced_ancestor(name)
                     || may_be_applied && self.directory.has_retained_file(name)?;
                 if applied_file.map_or(has_predecessor, |file| file.is_some()) && !may_be_removed {
-                    if !is_pure_append(change) {
+                    if !is_pure_append(change, journal) {
                         return self.abandon_epoch(epoch, name, REMOVAL_CAUSE);
                     }
                     removed_logs.push(name);
@@ -188,7 +204,9 @@ impl<'a> ChangeWriter<'a> {
                     return self.abandon_epoch(epoch, name, TIME_RESET_CAUSE);
                 }
             }
-            has_conflict |= !is_own && self.is_user_entry(change, &metadata, replay)?;
+            if !is_own && self.is_user_entry(change, &metadata, replay)? {
+                conflicting_name = Some(name);
+            }
             present_names.extend(matches!(change.kind, ChangeKind::Remove { .. }).then_some(name));
         }
         applied.retain(|_, file| file.is_some());
@@ -206,7 +224,11 @@ impl<'a> ChangeWriter<'a> {
             return self.abandon_epoch(epoch, name, REMOVAL_CAUSE);
         }
         // The removed file can be the successor of one that the epoch removes.
-        has_conflict |= !removed_logs.is_empty();
+        let conflicting_name = conflicting_name.or(removed_logs.first().copied());
+        if let Some(name) = conflicting_name {
+            let error = report_conflict(&self.directory.get_published_path(name));
+            record_late_conflict(self.lock, &error)?;
+        }
         for name in removed_logs {
             tracing::warn!(
                 "{} {REMOVAL_CAUSE} job {}, so what its epoch {epoch} appends to that file stays unpublished, below {}",
@@ -219,7 +241,7 @@ impl<'a> ChangeWriter<'a> {
         if has_lost_times {
             restore_sealed_attributes(self.directory, changes, journal)?;
         }
-        if has_conflict && !present_names.is_empty() {
+        if conflicting_name.is_some() && !present_names.is_empty() {
             tracing::warn!(
                 "another process has changed a file of epoch {epoch}, so \"{}\" and the other files that the program has removed in that epoch stay",
                 present_names[0]

@@ -23,6 +23,7 @@ use crate::directory::{
 use crate::displaced_files::{check_displaced_files, has_displaced_files};
 use crate::error::{OutputError, Result};
 use crate::journal::Journal;
+use crate::late_conflict::check_late_conflict;
 use crate::late_publication::{abandon_relocated_epoch, get_abandonment_path};
 use crate::merger::StdoutPosition;
 use crate::nfs;
@@ -118,6 +119,9 @@ impl Publisher {
         }
         for batch in batches.iter().filter(|batch| batch.plan_count > 0) {
             self.repeat_until_published(batch.epoch, |this| this.publish_batch(batch))?;
+            if self.worker_index == 0 {
+                retry_transient(|| check_late_conflict(&self.directory))?;
+            }
         }
         for batch in own_batches() {
             retry_transient(|| reach_fault_point().and_then(|()| self.remove_batch_files(batch)))?;
