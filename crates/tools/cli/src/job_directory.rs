@@ -58,6 +58,10 @@ impl JobOptions {
     /// within `exit_timeout`.
     pub fn release_output_directory(&self, exit_timeout: Duration) -> anyhow::Result<()> {
         if self.allow_continuation {
+            // The directory can have been copied to a host without Slurm.
+            if which::which("squeue").is_ok() {
+                respare_slurm::lifetime::check_owner_not_suspended(&self.output_directory)?;
+            }
             release_killed_job(&self.output_directory, exit_timeout)?;
         }
         Ok(())

@@ -211,6 +211,30 @@ pub fn release_abandoned_output(output_directory: &Path, step: &SlurmStep) -> an
     Ok(())
 }
 
+/// Fails if Slurm has suspended the job that holds the output directory. That job sends no heartbeat, and
+/// looks killed if its locks are local to hosts that this one cannot reach.
+pub fn check_owner_not_suspended(output_directory: &Path) -> anyhow::Result<()> {
+    let Err(OutputError::UnfinishedJob { job_id, .. }) =
+        respare_publisher::check_output_directory(output_directory, true)
+    else {
+        return Ok(());
+    };
+    let owner = read_owner(output_directory, job_id).map(|(owner, _)| owner);
+    let Some(owner) = owner.filter(|&owner| Some(owner) != crate::read_job_id()) else {
+        return Ok(());
+    };
+    let state = query_job(owner, "%T").with_context(|| {
+        format!("cannot tell whether Slurm job {owner}, which has run job {job_id}, is suspended")
+    })?;
+    anyhow::ensure!(
+        !matches!(state.as_deref(), Some("SUSPENDED" | "STOPPED")),
+        "job {job_id} in {} belongs to Slurm job {owner}, which is only suspended; wait for its end, \
+         or cancel it",
+        output_directory.display()
+    );
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
