@@ -26,7 +26,7 @@ use crate::progress::find_step_mount;
 use crate::publisher::reach_fault_point;
 use crate::record::{Change, ChangeKind};
 use crate::remote::find_mount;
-use crate::replay::Step;
+use crate::replay::{Replay, Step};
 use crate::sealed_content::{starts_with_content, write_file};
 
 /// A network file system reveals no writer, so every renamed file up to this length is compared and linked,
@@ -187,35 +187,87 @@ impl<'a> ChangeWriter<'a> {
         }
     }
 
+    /// Returns whether another process may have `path` open for writing. If the kernel cannot tell, it counts
+    /// the file's `length` toward the limits.
+    fn may_have_writer(&self, path: &Path, length: u64) -> bool {
+        has_writer(path).unwrap_or_else(|| {
+            let total = self.compared_bytes.get() + length;
+            let is_in_limits =
+                length <= MAX_COMPARED_FILE_BYTES && total <= MAX_COMPARED_EPOCH_BYTES;
+            if is_in_limits {
+                self.compared_bytes.set(total);
+            }
+            is_in_limits
+        })
+    }
+
+    /// Returns the old length of the published file that `step`, the first of its name, changes before a later step
+    /// renames it, if another process may have that file open for writing. It then has to keep its inode.
+    pub(crate) fn find_attached_length(&self, replay: &Replay, step: &Step) -> Result<Option<u64>> {
+        let (name, Some(end @ ChangeKind::Replace { .. })) = (step.version.name, step.end) else {
+            return Ok(None);
+        };
+        let initial_file =
+            step.version.lifetime_index.and_then(|index| replay.lifetimes[index].initial_file);
+        let Some((_, length)) = initial_file.filter(|(initial_name, _)| *initial_name == name)
+        else {
+            return Ok(None);
+        };
+        if replay.find_change(end).is_none_or(|change| change.name == *name) {
+            return Ok(None);
+        }
+        let file = self.directory.find_published_metadata(name)?;
+        let Some(file) = file.filter(fs::Metadata::is_file) else { return Ok(None) };
+        let path = self.directory.get_published_path(name);
+        // Ranks that finish their restart files and rename them must not make one node write those again.
+        let is_attached = || match step.change.history.is_appended {
+            true => self.may_have_writer(&path, length.max(step.get_length())),
+            false => has_writer(&path) == Some(true),
+        };
+        // A predecessor can have begun the step, or have finished it.
+        let is_in_place = self.lock.is_interrupted(name)?
+            || file.nlink() == 1
+                && [length, step.get_length()].contains(&file.len())
+                && is_attached();
+        Ok(is_in_place.then_some(length))
+    }
+
     /// Makes `path` a link of the published file that `step` renames, if another process may have that open
     /// for writing, and has at most appended to it. Returns whether it has.
-    pub(crate) fn link_renamed_file(&self, step: &Step, path: &Path) -> Result<bool> {
-        let (Some(source), Some(ChangeKind::Replace { content, attributes }), false) =
-            (step.peer_name, step.end, step.is_partial)
+    pub(crate) fn link_renamed_file(
+        &self,
+        replay: &Replay<'a>,
+        step: &Step<'a>,
+        path: &Path,
+    ) -> Result<bool> {
+        let (Some(source), Some(ChangeKind::Replace { content, .. }), Some(attributes)) =
+            (step.peer_name, step.end, step.get_attributes())
         else {
             return Ok(false);
         };
-        let (source_path, length) =
-            (self.directory.get_published_path(source), content.get_length());
+        let (source_path, length) = (self.directory.get_published_path(source), step.get_length());
         let is_unchanged = |file: &fs::Metadata| {
             let found = Attributes::from_metadata(file);
             (found.mode, found.group_id) == (attributes.mode, attributes.group_id)
-                && (file.len() > length
-                    || step.get_revision().is_some_and(|it| it.matches_exactly(file)))
+                && match step.is_partial {
+                    // Such a version has the time of a later one.
+                    true => file.len() == length,
+                    false => {
+                        file.len() > length
+                            || step.get_revision().is_some_and(|it| it.matches_exactly(file))
+                    }
+                }
         };
         // A file with further links is the sealed one, or one that a rank still reads.
         let file = self.directory.find_published_metadata(source)?;
-        if !file.is_some_and(|file| file.is_file() && file.nlink() == 1 && is_unchanged(&file)) {
+        if !file.is_some_and(|file| file.is_file() && file.nlink() == 1 && is_unchanged(&file))
+            || !self.may_have_writer(&source_path, length)
+        {
             return Ok(false);
         }
-        let total = self.compared_bytes.get() + length;
-        match has_writer(&source_path) {
-            Some(true) => {}
-            None if length <= MAX_COMPARED_FILE_BYTES && total <= MAX_COMPARED_EPOCH_BYTES => {
-                self.compared_bytes.set(total)
-            }
-            _ => return Ok(false),
-        }
+        let partial_version = self.get_version_content(replay, step).filter(|_| step.is_partial);
+        let partial_version = partial_version.map(|it| it.create_replacement()).transpose()?;
+        let content = partial_version.as_ref().and_then(ChangeKind::get_content).unwrap_or(content);
         // A write through a mapping need not change the modification time.
         let link = || {
             Ok(starts_with_content(&source_path, content)?

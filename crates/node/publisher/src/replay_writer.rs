@@ -154,7 +154,7 @@ impl<'a> ChangeWriter<'a> {
         prepared: Option<&Path>,
         path: &Path,
     ) -> Result<()> {
-        if self.link_renamed_file(step, path)? {
+        if !step.is_partial && self.link_renamed_file(replay, step, path)? {
             return Ok(());
         } else if step.version.is_final {
             return self.add_tree_entry(step.change, prepared, path);
@@ -168,7 +168,12 @@ impl<'a> ChangeWriter<'a> {
 
     /// Applies `step` if it belongs to a rename that keeps the published inode, or prepares that. Returns
     /// whether nothing else is to be done.
-    fn apply_linked_rename(&mut self, step: &Step<'a>, path: &Path) -> Result<bool> {
+    fn apply_linked_rename(
+        &mut self,
+        replay: &Replay<'a>,
+        step: &Step<'a>,
+        path: &Path,
+    ) -> Result<bool> {
         let name = step.version.name;
         if step.peer_name.is_none() || self.kept_names.contains(name) {
             return Ok(false);
@@ -182,12 +187,12 @@ impl<'a> ChangeWriter<'a> {
             }
             return Ok(false);
         }
-        let Some(ChangeKind::Replace { .. }) = step.end.filter(|_| !step.is_partial) else {
+        let Some(ChangeKind::Replace { .. }) = step.end else {
             return Ok(false);
         };
         let link = self.lock.generate_temporary_path(path)?;
         if !is_linked
-            && self.link_renamed_file(step, &link)?
+            && self.link_renamed_file(replay, step, &link)?
             && let Some(prepared) = self.prepared_paths.insert(name, link)
         {
             remove_file_if_present(&prepared)?;
@@ -305,12 +310,16 @@ impl<'a> ChangeWriter<'a> {
             if !is_whole && let Some(prepared) = self.prepared_paths.remove(name) {
                 remove_file_if_present(&prepared)?;
             }
-            if self.apply_linked_rename(step, &path)? {
+            if self.apply_linked_rename(replay, step, &path)? {
                 step.get_revision().into_iter().for_each(|it| self.add_revision(name, it));
             } else if is_whole {
                 self.apply_change(step.change)?;
             } else {
                 self.apply_version(replay, step, base, previous.is_none())?;
+            }
+            // The next step, and its successor, know the linked file by the attributes of this version.
+            if step.is_partial && self.is_linked_to_peer(step)? {
+                self.apply_version(replay, step, Some(step), false)?;
             }
             if is_first_visit && base.is_some() {
                 self.repair_version(replay, step, u64::MAX)?;
@@ -362,7 +371,7 @@ impl<'a> ChangeWriter<'a> {
         })
     }
 
-    fn get_version_content<'b>(
+    pub(crate) fn get_version_content<'b>(
         &self,
         replay: &'b Replay<'a>,
         step: &Step<'a>,
@@ -387,6 +396,8 @@ impl<'a> ChangeWriter<'a> {
         let history = if is_first { step.change.history } else { History::default() };
         let content = self.get_version_content(replay, step);
         let name = step.version.name;
+        let attached_length = is_first.then(|| self.find_attached_length(replay, step));
+        let attached_length = attached_length.transpose()?.flatten();
         let mut apply = |kind| {
             Revision::from_change(&kind).into_iter().for_each(|it| self.add_revision(name, it));
             self.apply_change(&step.create_change(replay, kind, history))
@@ -397,6 +408,9 @@ impl<'a> ChangeWriter<'a> {
             }
             (Some(content), None, Some(ChangeKind::Patch { previous_length, .. })) => {
                 content.create_patches(None, *previous_length, apply)
+            }
+            (Some(content), ..) if let Some(length) = attached_length => {
+                content.create_patches(None, length, apply)
             }
             (Some(content), ..) if step.is_partial => apply(content.create_replacement()?),
             (.., Some(end)) => apply(end.clone()),

@@ -33,6 +33,8 @@ pub struct Lifetime<'a> {
     /// In the order of the writes.
     pub overwrites: Vec<Overwrite<'a>>,
     pub has_unsaved_overwrite: bool,
+    /// The name and the length that the file has had at the start of the epoch, if the program then changes it.
+    pub initial_file: Option<(&'a OutputName, u64)>,
     version_indexes: Vec<usize>,
     /// Set from an open until a reported write. The file can change meanwhile, by `sendfile` or a mapping.
     unreported: Option<Unreported>,
@@ -129,7 +131,16 @@ impl<'a> Versions<'a> {
             Some(Some(index)) => *index,
             // A host learns late of a rename by another host.
             Some(None) => return,
-            None => self.begin_lifetime(name),
+            None => {
+                let index = self.begin_lifetime(name);
+                self.lifetimes[index].initial_file = match kind {
+                    EventKind::Open(FileStatus { length, .. })
+                    | EventKind::Update(FileStatus { length, .. })
+                    | EventKind::Write { length } => Some((name, *length)),
+                    _ => None,
+                };
+                index
+            }
         };
         match kind {
             EventKind::Create { .. }
@@ -195,6 +206,7 @@ impl<'a> Versions<'a> {
             end: End::Void,
             overwrites: Vec::new(),
             has_unsaved_overwrite: false,
+            initial_file: None,
             version_indexes: Vec::new(),
             unreported: None,
         });

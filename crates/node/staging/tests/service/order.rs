@@ -404,6 +404,33 @@ fn appender_follows_the_rename_of_a_published_file() {
 }
 
 #[test]
+fn appender_follows_a_file_that_one_epoch_changes_and_renames() {
+    for (script, expected) in [
+        ("echo a >> log; mv log old; echo next > log", "own\na\n"),
+        ("mv log old; echo next > log; echo b >> old", "own\nb\n"),
+        ("echo a >> log; mv log old; echo next > log; echo b >> old", "own\na\nb\n"),
+    ] {
+        for point_index in 0.. {
+            let mut node = Node::start();
+            let record = seal_second_script(&mut node, ["echo own > log", script]);
+            let mut file =
+                fs::File::options().append(true).open(node.output_directory.join("log")).unwrap();
+            let has_crashed = publish_with_crash(&node, &record, point_index, || {});
+            file.write_all(b"other\n").unwrap();
+            let actual = ["old", "log"].map(|name| node.read_output(name));
+            assert_eq!(
+                actual,
+                [&format!("{expected}other\n"), "next\n"],
+                "{script} at {point_index}"
+            );
+            if !has_crashed {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
 fn line_that_is_appended_before_the_publication_of_a_rename_is_kept() {
     let mut node = Node::start();
     let record = seal_second_script(&mut node, ["echo own > log", "mv log old"]);
