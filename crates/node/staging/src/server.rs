@@ -687,6 +687,10 @@ impl Server {
                 client.remove_process(call.process_id);
                 let saved = timeline.saved_progress.get_command(client.rank);
                 let obstacle = client.command.record_tree_cut(workspace, *has_image, saved);
+                client
+                    .page
+                    .has_running_wrapper
+                    .store(!has_image || obstacle.is_some(), std::sync::atomic::Ordering::Release);
                 obstacle.map_or(Reply::Done, |text| Reply::Path(text.into()))
             }
             Operation::TakeWriterChange => {
