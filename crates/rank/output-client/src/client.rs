@@ -301,6 +301,15 @@ impl OutputClient {
         Ok(())
     }
 
+    pub(crate) fn has_running_wrapper(&self) -> bool {
+        self.page.has_running_wrapper.load(Acquire)
+    }
+
+    /// Attributes the bytes since [`Self::discard_stdout`] to the current step after all.
+    pub(crate) fn keep_stdout(&self) {
+        self.page.label.store(self.step_label, Release);
+    }
+
     #[inline]
     pub(crate) fn resume_stdout(&mut self) -> io::Result<()> {
         self.mark_stdout()?;

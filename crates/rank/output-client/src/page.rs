@@ -50,6 +50,8 @@ pub struct Page {
     pub uses_temporary_files: AtomicBool,
     /// Whether the program marks its steps itself.
     pub has_checkpoint_calls: AtomicBool,
+    /// Set by the agent if the current cut has not suspended the rank's wrapper, which may then print.
+    pub has_running_wrapper: AtomicBool,
     /// Twice the bytes that the agent has read from the stdout pipe, plus 1 while it reads.
     read_state: AtomicU64,
     pushed_mark_count: AtomicU64,

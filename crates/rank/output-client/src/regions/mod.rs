@@ -10,7 +10,7 @@ mod held_files;
 mod restart_pointers;
 mod rollback;
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -45,9 +45,9 @@ pub struct RegionsOutput {
     audit: Option<Audit>,
     /// What [`encode_changed_names`] has returned at the cut that this generation resumes.
     pub restored_names: Vec<u8>,
-    /// A redirected stdout, while descriptor 1 leads to `/dev/null`.
+    /// The program's stdout, while descriptor 1 leads to `/dev/null`.
     suspended_stdout: Option<OwnedFd>,
-    /// A redirected stderr, while descriptor 2 leads to the agent's pipe for stdout.
+    /// The program's stderr, while descriptor 2 leads to the agent's pipe for stdout, or to `/dev/null`.
     suspended_stderr: Option<OwnedFd>,
 }
 
@@ -132,16 +132,24 @@ impl RegionsOutput {
     /// prints while it writes restart files depends on where the epochs fall.
     pub fn discard_stdout(&mut self) -> io::Result<()> {
         self.flusher.flush_stdout()?;
-        if held_files::is_staged_descriptor(libc::STDOUT_FILENO) {
+        // The pipe does not tell a wrapper's bytes from the writer's, so those must not enter it.
+        let has_running_wrapper = self.client.has_running_wrapper();
+        let pipe_path = format!("/proc/self/fd/{}", self.client.get_descriptor().as_raw_fd());
+        let read_target = |number| fs::read_link(format!("/proc/self/fd/{number}")).ok();
+        let is_suspended = |number| {
+            held_files::is_staged_descriptor(number)
+                || has_running_wrapper && read_target(number) == fs::read_link(&pipe_path).ok()
+        };
+        if is_suspended(libc::STDOUT_FILENO) {
             self.suspended_stdout = Some(io::stdout().as_fd().try_clone_to_owned()?);
             rustix::stdio::dup2_stdout(File::options().write(true).open("/dev/null")?)?;
         }
         self.client.discard_stdout()?;
-        if held_files::is_staged_descriptor(libc::STDERR_FILENO) {
+        if is_suspended(libc::STDERR_FILENO) {
             // The agent keeps the discarded bytes if the rank fails.
-            let pipe_path = format!("/proc/self/fd/{}", self.client.get_descriptor().as_raw_fd());
+            let path = if has_running_wrapper { "/dev/null" } else { &pipe_path };
             self.suspended_stderr = Some(io::stderr().as_fd().try_clone_to_owned()?);
-            rustix::stdio::dup2_stderr(File::options().write(true).open(pipe_path)?)?;
+            rustix::stdio::dup2_stderr(File::options().write(true).open(path)?)?;
         }
         Ok(())
     }
@@ -151,6 +159,9 @@ impl RegionsOutput {
         self.flusher.flush_stdout()?;
         self.suspended_stdout.take().map(rustix::stdio::dup2_stdout).transpose()?;
         self.suspended_stderr.take().map(rustix::stdio::dup2_stderr).transpose()?;
+        if self.client.has_running_wrapper() {
+            self.client.keep_stdout();
+        }
         self.client.resume_stdout()?;
         while let Some(change) = self.client.take_writer_change()? {
             directory.map_or(Ok(()), |directory| change.undo_pointer_update(directory))?;
