@@ -13,6 +13,7 @@ use respare_image_abi::{PAGE_BYTES, WINDOW, find_readable_prefix};
 use respare_kernel_state::{PrivateMapping, SharedMapping};
 
 use super::file_tail::{FileTail, MAX_TAIL_BYTES, capture_hidden_pages};
+use super::mapped_file::MAX_LATE_LIBRARY_BYTES;
 use super::maps::{
     MappingStatistics, MapsEntry, PageMap, PageRanges, iterate_entries, list_resident_pages,
     list_shared_pages, read_proc_file,
@@ -97,6 +98,7 @@ pub(crate) fn capture_memory(
             .filter(|entry| entry.protection & libc::PROT_EXEC != 0)
             .map(|entry| (entry.device, entry.inode))
             .collect(),
+        remaining_library_bytes: MAX_LATE_LIBRARY_BYTES,
         remaining_tail_bytes: MAX_TAIL_BYTES,
         remaining_hidden_bytes: MAX_TAIL_BYTES,
         remaining_shared_bytes: MAX_TAIL_BYTES,
@@ -131,6 +133,7 @@ pub(crate) fn capture_memory(
         }
     }
     let Scan { space, shared_mappings, .. } = scan;
+    catalog.record_initial_files(&space.files);
     let memory = CapturedMemory { space, shared_mappings, private_mappings };
     memory.protect_unreadable_mappings(libc::PROT_READ);
     Ok(memory)
@@ -187,6 +190,7 @@ struct Scan<'a> {
     statistics: Option<MappingStatistics>,
     /// The devices and inodes of the loader's files, whose mappings never grow.
     code_inodes: HashSet<((u32, u32), u64)>,
+    remaining_library_bytes: usize,
     remaining_tail_bytes: usize,
     remaining_hidden_bytes: usize,
     /// For the tails of shared anonymous mappings.
@@ -223,10 +227,14 @@ impl<'a> Scan<'a> {
             {
                 return None;
             }
-            let file = self.catalog.identify_file(entry)?;
+            let mut file = self.catalog.identify_file(entry)?;
             if file.is_superseded() {
                 self.superseded_files.push((entry.inode, entry.name));
                 return None;
+            }
+            if self.code_inodes.contains(&(entry.device, entry.inode)) {
+                self.remaining_library_bytes -=
+                    self.catalog.copy_late_library(&mut file, self.remaining_library_bytes);
             }
             self.space.files.push(file);
             Some(self.space.files.len() - 1)

@@ -19,6 +19,21 @@ const FILE_NAME: &CStr = c"respare-file-copy";
 /// The name of such a mapping in `/proc/self/maps`.
 pub(super) const MAPPING_NAME: &[u8] = b"/memfd:respare-file-copy (deleted)";
 
+/// Returns a memfd with `content`, whose mappings later images hold whole.
+pub(super) fn create_file(content: &[u8]) -> io::Result<File> {
+    if content.len() > get_max_file_bytes() {
+        return Err(io::ErrorKind::FileTooLarge.into());
+    }
+    let arguments = [FILE_NAME.as_ptr() as usize, libc::MFD_CLOEXEC as usize];
+    // SAFETY: the name is a string. The descriptor is closed before any cut or restore lists it.
+    let file = unsafe { File::from_raw_fd(check_result(invoke(libc::SYS_memfd_create, arguments))? as i32) };
+    file.write_all_at(content, 0).map(|()| file)
+}
+
+fn get_max_file_bytes() -> usize {
+    getrlimit(Resource::Fsize).current.map_or(usize::MAX, |it| it as usize)
+}
+
 /// Passes `range` to `copy_part` in parts, and frees each afterwards, so that no page exists twice for long.
 fn move_pages(
     range: &Range<usize>,
@@ -36,22 +51,18 @@ impl SavedMapping {
         // The image has all pages up to the end of the file, apart from the guard pages.
         let guard_bytes: usize = self.guard_pages.iter().map(Range::len).sum();
         let file_bytes = self.saved_bytes + guard_bytes;
-        let max_bytes = getrlimit(Resource::Fsize).current.map_or(usize::MAX, |it| it as usize);
+        let max_bytes = get_max_file_bytes();
         if self.saved_bytes == 0 || max_bytes < file_bytes {
             return Ok(());
         }
-        let arguments = [FILE_NAME.as_ptr() as usize, libc::MFD_CLOEXEC as usize];
-        // SAFETY: the name is a string. The descriptor is closed before any cut or restore lists it.
-        unsafe {
-            let file = check_result(invoke(libc::SYS_memfd_create, arguments))?;
-            let file = File::from_raw_fd(file as i32);
-            self.fill_and_map(file.as_raw_fd() as usize, file_bytes)?;
-            let mut pages = self.hidden_pages.iter();
-            pages.try_for_each(|(offset, page)| file.write_all_at(page, *offset as u64))?;
-            match self.tail.length > 0 && self.range.len() + self.tail.length <= max_bytes {
-                true => self.append_tail(&file),
-                false => Ok(()),
-            }
+        let file = create_file(&[])?;
+        // SAFETY: the file is new, and no thread uses the upper half.
+        unsafe { self.fill_and_map(file.as_raw_fd() as usize, file_bytes) }?;
+        let mut pages = self.hidden_pages.iter();
+        pages.try_for_each(|(offset, page)| file.write_all_at(page, *offset as u64))?;
+        match self.tail.length > 0 && self.range.len() + self.tail.length <= max_bytes {
+            true => self.append_tail(&file),
+            false => Ok(()),
         }
     }
 

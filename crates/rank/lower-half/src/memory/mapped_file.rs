@@ -1,10 +1,11 @@
 //! The files that an image refers to instead of holding their bytes: executables, libraries, inputs.
 
-use std::collections::HashMap;
+use std::sync::OnceLock;
+use std::collections::{HashMap, HashSet};
 use std::collections::hash_map::Entry;
 use std::ffi::{CString, OsStr, OsString};
 use std::fs::{File, Metadata};
-use std::io;
+use std::io::{self, Read};
 use std::os::fd::FromRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -17,10 +18,16 @@ use respare_output_client::Agent;
 use respare_output_client::protocol::{Operation, PathCall, ProgramPath, Reply};
 use respare_rank_ipc::{FileDigest, ReferencedFile, file_time};
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
+use super::file_copy;
 use super::maps::{MappingStatistics, MapsEntry};
 
 const PRELOAD_PREFIX: &[u8] = b"/memfd:respare-preload";
+/// The limit on the libraries of which an image holds a copy.
+pub(super) const MAX_LATE_LIBRARY_BYTES: usize = 16 << 20;
+/// A package manager, and not the user, replaces the libraries in these.
+const SYSTEM_DIRECTORIES: [&str; 4] = ["/usr/lib", "/usr/lib64", "/lib", "/lib64"];
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct MappedFile {
@@ -29,6 +36,8 @@ pub(super) struct MappedFile {
     #[serde(with = "file_time")]
     modified_at: SystemTime,
     digest: FileDigest,
+    /// That of a library which the agents do not hold. A restore uses it if the file has changed.
+    content: Option<ByteBuf>,
 }
 
 /// Identifies mapped files, and finds them again in another process.
@@ -41,6 +50,8 @@ pub(crate) struct FileCatalog {
     digests: HashMap<(u64, SystemTime), Option<FileDigest>>,
     /// The page size of each file system, by its device numbers.
     page_sizes: HashMap<(u32, u32), usize>,
+    /// The files of the first image, whose versions the agents hold. After a restore, those without a copy in its image.
+    initial_paths: OnceLock<HashSet<OsString>>,
 }
 
 impl FileCatalog {
@@ -48,7 +59,36 @@ impl FileCatalog {
         let paths = preload_list.split(|byte| b" :".contains(byte));
         let paths = paths.filter(|path| path.starts_with(b"/proc/"));
         let preload_paths = paths.map(|path| OsStr::from_bytes(path).into()).collect();
-        Self { preload_paths, started_at, digests: HashMap::new(), page_sizes: HashMap::new() }
+        Self { preload_paths, started_at, digests: HashMap::new(), page_sizes: HashMap::new(), initial_paths: OnceLock::new() }
+    }
+
+    /// Only the first call has an effect.
+    pub(super) fn record_initial_files(&self, files: &[MappedFile]) {
+        let files = files.iter().filter(|file| file.content.is_none());
+        self.initial_paths.get_or_init(|| files.map(|file| file.path.clone()).collect());
+    }
+
+    /// Adds the content to `library` if it is the user's own, is mapped since after the first image, and has at most
+    /// `max_bytes`. Returns the length of that copy.
+    pub(super) fn copy_late_library(&self, library: &mut MappedFile, max_bytes: usize) -> usize {
+        let path = Path::new(&library.path);
+        if self.initial_paths.get().is_none_or(|paths| paths.contains(&library.path))
+            || library.length > max_bytes as u64
+            || SYSTEM_DIRECTORIES.iter().any(|directory| path.starts_with(directory))
+        {
+            return 0;
+        }
+        let read_content = || {
+            let mut file = open_unstaged(path).ok()?;
+            let is_own = file.metadata().ok()?.uid() == rustix::process::geteuid().as_raw();
+            let mut content = is_own.then(|| vec![0; library.length as usize])?;
+            file.read_exact(&mut content).ok()?;
+            let metadata = file.metadata().ok()?;
+            ((metadata.len(), metadata.modified().ok()?) == (library.length, library.modified_at))
+                .then(|| ByteBuf::from(content))
+        };
+        library.content = read_content();
+        library.content.as_ref().map_or(0, |content| content.len())
     }
 
     pub(super) fn find_page_bytes(&mut self, entry: &MapsEntry<'_>) -> io::Result<usize> {
@@ -82,7 +122,7 @@ impl FileCatalog {
             (!is_scratch_file(entry.get_path())).then(|| FileDigest::compute(&file, &metadata))
         }))?;
         let (path, modified_at) = (entry.get_path().into(), metadata.modified().ok()?);
-        Some(MappedFile { path, length: metadata.len(), modified_at, digest })
+        Some(MappedFile { path, length: metadata.len(), modified_at, digest, content: None })
     }
 
     fn iterate_candidates<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = &'a Path> {
@@ -105,7 +145,8 @@ impl FileCatalog {
                 Err(error) => problem = format!("cannot be opened: {error}"),
             }
         }
-        Err(format!("{} {problem}", path.display()))
+        let copy = saved.content.as_ref().and_then(|content| file_copy::create_file(content).ok());
+        copy.ok_or_else(|| format!("{} {problem}", path.display()))
     }
 }
 
@@ -143,9 +184,9 @@ impl MappedFile {
             }
     }
 
-    /// Returns `None` for a library that the agent provides.
+    /// Returns `None` for a library that the agent or the image provides.
     pub fn describe_reference(&self) -> Option<ReferencedFile> {
-        (!self.path.as_bytes().starts_with(PRELOAD_PREFIX)).then(|| ReferencedFile {
+        (!self.path.as_bytes().starts_with(PRELOAD_PREFIX) && self.content.is_none()).then(|| ReferencedFile {
             path: self.path.clone(),
             size_bytes: self.length,
             modified_at: self.modified_at,

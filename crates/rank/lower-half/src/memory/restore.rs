@@ -60,6 +60,7 @@ impl MemoryRestorer {
         mut reserve: PageReserve,
     ) -> Result<(), String> {
         space.layout.vdso.check_restore(&self.vdso)?;
+        catalog.record_initial_files(&space.files);
         // The mappings of one file are adjacent, so one descriptor at a time suffices.
         let mut open_file = None;
         let extents = sort_extents(&space.extents);

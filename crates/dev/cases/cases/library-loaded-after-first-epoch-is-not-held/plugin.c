@@ -1,0 +1,1 @@
+int get_forcing(void) { return FORCING; }
