@@ -1,8 +1,10 @@
 //! What an agent knows before it joins a job.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
+use respare_types::environment::Environment;
 use respare_types::ranks::CheckpointMode;
 use respare_types::{JobId, LaunchId, Layout, NodeId, Peer};
 use serde::{Deserialize, Serialize};
@@ -44,6 +46,8 @@ pub struct JobConfig {
     /// The variables that describe this host's processor to MPI, which may differ between nodes. They decide
     /// the order of reductions, so all ranks get those of the job state, which are the bootstrap node's.
     pub processor_variables: Vec<(String, String)>,
+    /// It may differ between nodes too. The job state has the bootstrap node's.
+    pub environment: Arc<Environment>,
 }
 
 impl JobConfig {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use respare_types::environment::EnvironmentChanges;
 use respare_types::event::{OutageCause, Outcome, join_nodes};
 use respare_types::ranks::{CheckpointMode, Cut, RankFailure};
 use respare_types::signal::JobSignal;
@@ -27,6 +28,8 @@ pub enum Entry {
     Start {
         /// The token of the output directory, if all nodes see the same one.
         output_token: Option<u64>,
+        /// `JobState::worker_environments`.
+        worker_environments: Vec<EnvironmentChanges>,
     },
     /// Fences nodes, assigns spares and raises the generation if a worker changed.
     Fence {

@@ -179,6 +179,8 @@ pub struct Report {
     /// Whether this spare has reached all nodes in its entry of `JobState::broken_links`.
     pub has_verified_links: bool,
     pub stop_requested: bool,
+    /// In `Phase::Claiming`, how this node differs from the job's `JobConfig::environment`.
+    pub environment_changes: Option<respare_types::environment::EnvironmentChanges>,
     /// Another job waits until this epoch, or a later one, is saved.
     pub requested_epoch: Option<Epoch>,
     /// The first signal that this node has received and that the log lacks.

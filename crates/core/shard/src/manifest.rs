@@ -28,6 +28,8 @@ pub enum PartLabel {
     Slice,
     /// The wrapper and background processes of a rank with regions.
     ProcessTree(Rank),
+    /// An empty part. It lists the ranks with regions that have had a handler for SIGTERM.
+    TerminationHandlers(Vec<Rank>),
 }
 
 impl fmt::Display for PartLabel {
@@ -41,6 +43,7 @@ impl fmt::Display for PartLabel {
             Self::Parity => formatter.write_str("the parity"),
             Self::SignalCounts(_) => formatter.write_str("the signal counts"),
             Self::ProcessTree(rank) => write!(formatter, "the wrapper of rank {rank}"),
+            Self::TerminationHandlers(_) => formatter.write_str("the list of SIGTERM handlers"),
             Self::Slice => formatter.write_str("a slice of the shard"),
         }
     }

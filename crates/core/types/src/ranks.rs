@@ -114,6 +114,8 @@ pub struct GenerationPlan {
     pub resume: Option<ResumePoint>,
     /// The time since the cut of `resume`. It is at least a checkpoint interval if this node has joined later.
     pub undone_time: Duration,
+    /// What turns this agent's environment into that of the first worker with `worker_index`.
+    pub environment_changes: crate::environment::EnvironmentChanges,
     /// Whether ranks wait in checkpoint call 0 until `TakeSnapshot` or `DiscardSnapshot`.
     pub hold_first_call: bool,
     /// Whether all nodes see the same output directory.

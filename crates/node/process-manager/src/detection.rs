@@ -85,6 +85,8 @@ pub struct MpiSettings {
     /// The variables that describe the processor to Intel MPI. They decide the order of reductions, so
     /// they must be equal in every generation.
     pub processor_variables: Vec<(String, String)>,
+    /// The changes with which `launcher` runs, since it passes its environment on to the ranks.
+    pub launcher_environment_changes: respare_types::environment::EnvironmentChanges,
     /// `None` if only a running rank can show which library it loads.
     pub(crate) pmix_library: Option<PathBuf>,
 }

@@ -40,7 +40,7 @@ fn is_launcher_variable(name: &OsStr) -> bool {
 
 /// Sets a variable unless the user or the caller has set it.
 pub(crate) fn set_default(command: &mut Command, name: &str, value: impl AsRef<OsStr>) {
-    if env::var_os(name).is_none() && command.get_envs().all(|(other, _)| other != name) {
+    if get_variable(command, name).is_none() {
         command.env(name, value);
     }
 }

@@ -22,7 +22,7 @@ use crate::cleanup::{
 use crate::context::{GenerationContext, ManagerFailure, is_disconnection};
 use crate::fence::{FILTER_DIRECTORY_VARIABLE, Fence, format_directory_name};
 use crate::launcher::contact::ContactCheck;
-use crate::launcher::{Proxies, bind_proxy_listener};
+use crate::launcher::{Launcher, Proxies, bind_proxy_listener};
 use crate::pmi::PmiServer;
 use crate::pmix::PmixServer;
 use crate::{MpiKind, MpiSettings, environment};
@@ -121,8 +121,10 @@ impl ProcessManager {
             // The launcher starts after the barrier, when every worker listens.
             let listener = bind_proxy_listener(&context.namespace, worker_index)?;
             exclude_old_ranks().await?;
+            let launcher =
+                Launcher { command, environment_changes: &settings.launcher_environment_changes };
             let proxies =
-                Proxies::start(&context, command, listener, config.failure_timeout, &mut tasks)
+                Proxies::start(&context, launcher, listener, config.failure_timeout, &mut tasks)
                     .await;
             Server::Launcher(proxies.map_err(|error| {
                 match is_disconnection(&error) || error.kind() == io::ErrorKind::TimedOut {

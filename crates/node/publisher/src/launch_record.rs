@@ -91,7 +91,7 @@ fn take_optional_field<T: DeserializeOwned + Default>(bytes: &mut &[u8]) -> post
 }
 
 /// The system call would change the umask of all threads for a moment.
-fn read_umask() -> Option<u32> {
+pub fn read_umask() -> Option<u32> {
     let status = fs::read("/proc/self/status").ok()?;
     let status = String::from_utf8_lossy(&status);
     u32::from_str_radix(status.lines().find_map(|line| line.strip_prefix("Umask:"))?.trim(), 8).ok()

@@ -147,7 +147,7 @@ impl Worker {
     /// Returns whether a rank that dies of a direct signal might have survived the forwarded one,
     /// which a rollback then sends.
     pub(crate) fn is_signal_premature(&self, index: usize, number: i32) -> bool {
-        self.may_have_lost_handler(index, number) && !self.has_repeated_undone_work(index)
+        self.may_have_lost_handler(index, number) && !self.has_repeated_undone_work(index, number)
             || number == SIGUSR1 && self.ranks[index].uses_api()
     }
 

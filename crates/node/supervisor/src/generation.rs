@@ -78,6 +78,10 @@ impl Worker {
         }
         let ranks = context.config.layout.get_worker_ranks(plan.worker_index);
         tracing::debug!(?ranks, "starting generation {}", plan.generation);
+        if let Some(umask) = plan.environment_changes.umask {
+            // The agent creates the ranks' staged files, so it needs their umask too.
+            rustix::process::umask(rustix::fs::Mode::from_raw_mode(umask));
+        }
         context.output.borrow_mut().start_generation(&plan, ranks.clone());
         let (dialer, workers) = (context.dialer.clone(), plan.workers.clone());
         let mut worker = Self {
@@ -168,8 +172,10 @@ impl Worker {
     }
 
     fn start_process_manager(&mut self) {
+        let mut settings = self.context.config.mpi.clone();
+        settings.launcher_environment_changes = self.plan.environment_changes.clone();
         let config = ProcessManagerConfig {
-            settings: self.context.config.mpi.clone(),
+            settings,
             layout: self.context.config.layout,
             job: self.context.config.job,
             is_oversubscribed: self.context.config.is_oversubscribed,

@@ -2,10 +2,12 @@
 
 use std::fs::File;
 use std::io;
+use std::path::Path;
 use std::process::Command;
 
 use respare_rank_ipc::process_tree::LaunchSettings;
 use respare_rank_ipc::{RankIdentity, environment};
+use respare_types::environment::EnvironmentChanges;
 use respare_types::ranks::{RankEvent, RankFailure, RankFailureKind};
 use rustix::process::{Pid, Resource, Rlimit, WaitId, WaitIdOptions, getrlimit, waitid};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
@@ -62,11 +64,12 @@ impl Worker {
         for rank in self.ranks.iter_mut().filter(|rank| !needs_launch || rank.launch.is_some()) {
             if rank.needs_process() {
                 let identity = RankIdentity { rank: rank.rank, launch_generation: generation };
-                let mut child = build_command(context, identity)?;
+                let mut child = build_command(context, identity, &self.plan.environment_changes)?;
                 let needs_launch = needs_launch || rank.tree.image.is_some();
                 // An image has its own copy of a replaced program.
                 child.executable.take_if(|_| needs_launch && !child.is_program_removed);
                 let command = &mut child.command;
+                let has_own_directory = command.get_current_dir().is_some();
                 // An image has its own working directory, and the program may have removed the first one.
                 if needs_launch && command.get_current_dir().is_some_and(|path| !path.is_dir()) {
                     command.current_dir(".");
@@ -79,6 +82,14 @@ impl Worker {
                 if let Some(manager) = &self.process_manager {
                     child.inherited_descriptors =
                         manager.borrow_mut().configure_rank(rank.rank, command);
+                }
+                let program = Path::new(command.get_program());
+                // The agent has inspected the program in its own directory, not in the `-wdir` of --mpi-launcher.
+                if !has_own_directory
+                    && command.get_current_dir().is_some()
+                    && program.components().count() > 1
+                {
+                    child.executable.get_or_insert(std::path::absolute(program)?);
                 }
                 child.inherited_descriptors.extend(launch_file);
                 let stdout = context.output.borrow_mut().configure_rank(rank.rank, command)?;
@@ -114,7 +125,11 @@ impl Worker {
 }
 
 /// Returns the command of a rank, without the settings of MPI and of the output.
-fn build_command(context: &Context, identity: RankIdentity) -> io::Result<ChildCommand> {
+fn build_command(
+    context: &Context,
+    identity: RankIdentity,
+    environment_changes: &EnvironmentChanges,
+) -> io::Result<ChildCommand> {
     let config = &context.config;
     let mut applications = config.mpi.applications.iter();
     let application = applications.find(|application| application.ranks.contains(&identity.rank.0));
@@ -123,6 +138,7 @@ fn build_command(context: &Context, identity: RankIdentity) -> io::Result<ChildC
             (&application.program, &application.arguments)
         });
     let mut command = Command::new(program);
+    environment_changes.configure_command(&mut command);
     command
         .args(arguments)
         .env(environment::SOCKET, &context.socket_name)

@@ -21,6 +21,10 @@ const NODE_BROADCAST_WINDOW: Duration = Duration::from_millis(250);
 /// How often a rank is checked whose previous signal is still pending.
 const PENDING_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
+/// The longest wait for a SIGTERM handler that a job's only worker has never seen. It leaves two thirds of Slurm's
+/// default `KillWait` for the publication.
+const UNKNOWN_HANDLER_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// A mask with this many of the 64 signals stands for all that can be blocked.
 const FULL_MASK_COUNT: u32 = 48;
 
@@ -65,8 +69,18 @@ pub(crate) struct RankSignals {
     earlier_unhandled_mask: u64,
     /// The same for the end of this generation. It is empty if the rank has died before.
     final_unhandled_mask: u64,
+    /// Whether a snapshot of regions, or the end of a generation, has found SIGTERM handled.
+    has_had_termination_handler: bool,
     /// A signal that the rank was sent without having a handler.
     pub fatal_signal: Option<i32>,
+}
+
+/// What an epoch saves of one rank's signals.
+pub(crate) struct SavedSignals {
+    rank: Rank,
+    /// The signals whose effect the snapshot holds.
+    received_counts: SignalCounts,
+    has_had_termination_handler: bool,
 }
 
 enum Attempt {
@@ -91,14 +105,20 @@ pub(crate) fn get_handled_mask(status: &Status) -> u64 {
     status.sigcgt | status.sigblk | status.sigign
 }
 
-/// Returns the part that saves the `received_counts` of `ranks`, if they have had any signal.
-pub(crate) fn create_counts_part<'a>(
-    ranks: impl Iterator<Item = &'a (Rank, SignalCounts)>,
-) -> Option<Part> {
-    let counts = Vec::from_iter(ranks.flat_map(|(rank, counts)| {
-        counts.iter().map(move |(&number, &count)| (*rank, number, count))
+/// Returns the parts that save `ranks`. Ranks without signals and handlers need none.
+pub(crate) fn create_signal_parts<'a>(
+    ranks: impl Iterator<Item = &'a SavedSignals> + Clone,
+) -> Vec<Part> {
+    let counts = Vec::from_iter(ranks.clone().flat_map(|saved| {
+        saved.received_counts.iter().map(|(&number, &count)| (saved.rank, number, count))
     }));
-    (!counts.is_empty()).then(|| Part::from_bytes(PartLabel::SignalCounts(counts), Vec::new()))
+    let handling_ranks = ranks.filter(|saved| saved.has_had_termination_handler);
+    let handling_ranks = Vec::from_iter(handling_ranks.map(|saved| saved.rank));
+    let labels = [
+        (!counts.is_empty()).then_some(PartLabel::SignalCounts(counts)),
+        (!handling_ranks.is_empty()).then_some(PartLabel::TerminationHandlers(handling_ranks)),
+    ];
+    labels.into_iter().flatten().map(|label| Part::from_bytes(label, Vec::new())).collect()
 }
 
 /// Signals the rank, and its wrapper script if that has a trap. A script without one would die.
@@ -118,6 +138,27 @@ impl LocalRank {
         let control = self.process.as_ref().and_then(RankProcess::get_control);
         self.is_initialized()
             && (!self.uses_images || control.is_some_and(|control| control.has_stop_flag()))
+    }
+
+    /// Returns `None` if the process has exited.
+    fn read_handled_mask(&mut self) -> Option<u64> {
+        let process = self.process.as_ref().filter(|process| process.exit_status.is_none())?;
+        let mask = get_handled_mask(&read_status(process.get_rank_pid())?);
+        self.signals.has_had_termination_handler |= contains_signal(mask, libc::SIGTERM);
+        Some(mask)
+    }
+
+    /// Call it with the snapshot. An image holds its handlers itself.
+    pub(crate) fn save_signals(&mut self) -> SavedSignals {
+        if !self.uses_images && !self.signals.has_had_termination_handler {
+            self.read_handled_mask();
+        }
+        SavedSignals {
+            rank: self.rank,
+            received_counts: self.signals.received_counts.clone(),
+            has_had_termination_handler: !self.uses_images
+                && self.signals.has_had_termination_handler,
+        }
     }
 
     /// `status` caches that of the process.
@@ -243,7 +284,8 @@ struct DeliveryPhase {
     is_in_epoch: bool,
     is_before_snapshot: bool,
     pending_timeout: Duration,
-    /// It is `Duration::MAX` after a restore of regions, which hold no handler of the work before them.
+    /// For SIGTERM. It is `Duration::MAX` if a restore of regions has dropped a handler, which each process
+    /// installs at a time of its own.
     repetition_timeout: Duration,
     earlier_unhandled_mask: u64,
 }
@@ -261,9 +303,8 @@ impl Worker {
             return;
         }
         for rank in &mut self.ranks {
-            let process = rank.process.as_ref().filter(|process| process.exit_status.is_none());
-            if let Some(status) = process.and_then(|process| read_status(process.get_rank_pid())) {
-                rank.signals.final_unhandled_mask = !get_handled_mask(&status);
+            if let Some(mask) = rank.read_handled_mask() {
+                rank.signals.final_unhandled_mask = !mask;
             }
         }
     }
@@ -276,6 +317,7 @@ impl Worker {
         for (rank, old_rank) in self.ranks.iter_mut().zip(&previous.ranks) {
             rank.signals.earlier_unhandled_mask = old_rank.signals.final_unhandled_mask
                 & previous.get_earlier_unhandled_mask(old_rank);
+            rank.signals.has_had_termination_handler = old_rank.signals.has_had_termination_handler;
         }
     }
 
@@ -288,20 +330,35 @@ impl Worker {
         !contains_signal(self.get_earlier_unhandled_mask(&self.ranks[index]), number)
     }
 
-    /// Returns the time in which a computing rank installs again any handler that a rollback has undone.
-    fn get_repetition_timeout(&self) -> Duration {
-        let undone_time = self.plan.undone_time.max(self.signals.earlier_checkpoint_interval);
-        self.context.config.failure_timeout + 2 * undone_time
+    /// Returns the time in which a computing rank installs again a handler for signal `number` that a rollback has
+    /// undone.
+    fn get_repetition_timeout(&self, index: usize, number: i32) -> Duration {
+        let mut repetition_time =
+            2 * self.plan.undone_time.max(self.signals.earlier_checkpoint_interval);
+        // With several workers, the survivors know whether the undone work had a handler, and end the job if not.
+        if number == libc::SIGTERM
+            && self.plan.workers.len() == 1
+            && !self.ranks[index].signals.has_had_termination_handler
+        {
+            repetition_time = repetition_time.min(UNKNOWN_HANDLER_TIMEOUT);
+        }
+        self.context.config.failure_timeout + repetition_time
     }
 
-    pub(crate) fn has_repeated_undone_work(&self, index: usize) -> bool {
-        let timeout = self.get_repetition_timeout();
+    pub(crate) fn has_repeated_undone_work(&self, index: usize, number: i32) -> bool {
+        let timeout = self.get_repetition_timeout(index, number);
         self.ranks[index].signals.computing_since.is_some_and(|time| time.elapsed() >= timeout)
     }
 
     pub(crate) fn restore_signal_counts(&mut self, shard: &Shard) {
         for part in shard.get_parts() {
-            let PartLabel::SignalCounts(counts) = &part.get_manifest().label else { continue };
+            let label = &part.get_manifest().label;
+            if let PartLabel::TerminationHandlers(ranks) = label {
+                for rank in &mut self.ranks {
+                    rank.signals.has_had_termination_handler |= ranks.contains(&rank.rank);
+                }
+            }
+            let PartLabel::SignalCounts(counts) = label else { continue };
             for &(rank, number, saved_count) in counts {
                 let index = self.find_index(rank).expect("the shard is that of this worker");
                 let count = self.ranks[index].signals.received_counts.entry(number).or_default();
@@ -349,15 +406,18 @@ impl Worker {
         }
         let mut has_pending_signal = false;
         for index in 0..self.ranks.len() {
+            let has_dropped_handler = self.plan.resume.is_some()
+                && !self.resumes_images()
+                && self.ranks[index].signals.has_had_termination_handler;
             let phase = DeliveryPhase {
                 is_first_generation: self.plan.generation.0 == 0,
                 is_resuming: self.plan.resume.is_some(),
                 is_in_epoch: self.is_in_epoch(),
                 is_before_snapshot: self.is_before_snapshot(index),
                 pending_timeout: self.context.config.failure_timeout,
-                repetition_timeout: match self.plan.resume.is_none() || self.resumes_images() {
-                    true => self.get_repetition_timeout(),
-                    false => Duration::MAX,
+                repetition_timeout: match has_dropped_handler {
+                    true => Duration::MAX,
+                    false => self.get_repetition_timeout(index, libc::SIGTERM),
                 },
                 earlier_unhandled_mask: self.get_earlier_unhandled_mask(&self.ranks[index]),
             };

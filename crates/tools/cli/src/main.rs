@@ -105,6 +105,7 @@ enum InternalCommand {
     #[command(name = respare_process_manager::LAUNCHER_PROXY_SUBCOMMAND)]
     MpiProxy {
         namespace: String,
+        launcher_directory: std::path::PathBuf,
         #[arg(value_delimiter = ',')]
         worker_rank_counts: Vec<u32>,
     },
@@ -220,10 +221,14 @@ fn run_internal_command(command: InternalCommand) -> anyhow::Result<ExitCode> {
         PmixServer => respare_process_manager::run_pmix_server(),
         ReleaseAllocation(arguments) => Ok(agent::release_allocation(arguments)),
         SlurmTask(arguments) => slurm_task::execute_agent(arguments),
-        MpiProxy { namespace, worker_rank_counts } => {
-            respare_process_manager::run_launcher_proxy(&namespace, &worker_rank_counts)
-                .map(|()| ExitCode::SUCCESS)
-                .map_err(Into::into)
+        MpiProxy { namespace, launcher_directory, worker_rank_counts } => {
+            respare_process_manager::run_launcher_proxy(
+                &namespace,
+                &launcher_directory,
+                &worker_rank_counts,
+            )
+            .map(|()| ExitCode::SUCCESS)
+            .map_err(Into::into)
         }
     }
 }

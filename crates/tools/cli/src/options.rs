@@ -387,6 +387,7 @@ impl JobOptions {
             min_extra_node_count: self.min_extra_nodes,
             stop_signal: self.stop_signal,
             processor_variables: Vec::new(),
+            environment: Default::default(),
         }
     }
 
@@ -428,6 +429,7 @@ impl JobOptions {
             job: JobConfig {
                 // The agent can have widened its CPU set since it inspected the program.
                 processor_variables: MpiSettings::read_processor_variables()?,
+                environment: Arc::new(crate::agent::read_job_environment()),
                 ..self.create_job_config(node.expected_node_count)
             },
             fingerprint: Fingerprint {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use respare_types::Incarnation;
+use respare_types::environment::EnvironmentChanges;
 use respare_types::event::Outcome;
 
 use super::admission::find_shared_token;
@@ -105,7 +106,15 @@ impl Coordinator {
         }
         let is_shared = tokens.len() > 1 && tokens.values().min() == tokens.values().max();
         if is_shared || seeds.is_quorum(bootstrap_seeds.len()) {
-            return Some(Entry::Start { output_token: find_shared_token(state, &tokens) });
+            let slots = state.stripes.iter().flat_map(|stripe| stripe.get_worker_slots());
+            let environments = slots.map(|slot| match slot.holder {
+                Some(worker) => self.get_report(worker)?.environment_changes.clone(),
+                None => Some(EnvironmentChanges::default()),
+            });
+            return Some(Entry::Start {
+                output_token: find_shared_token(state, &tokens),
+                worker_environments: environments.collect::<Option<_>>()?,
+            });
         }
         (self.seed_timer.get_elapsed((), now) >= state.config.start_timeout).then(|| {
             let absent = bootstrap_seeds.iter().enumerate();

@@ -60,6 +60,7 @@ fn create_config() -> NodeConfig {
             min_extra_node_count: 0,
             stop_signal: None,
             processor_variables: Vec::new(),
+            environment: Default::default(),
         },
         fingerprint: Fingerprint::default(),
         peer: get_peer(0),

@@ -41,9 +41,12 @@ impl JobState {
                 self.place_members(placement)
             }
             Entry::ClaimOutput if self.is_ready_to_claim() => self.phase = Phase::Claiming,
-            Entry::Start { output_token } if self.phase == Phase::Claiming => {
+            Entry::Start { output_token, ref worker_environments }
+                if self.phase == Phase::Claiming =>
+            {
                 self.phase = Phase::Running;
                 self.output_token = output_token;
+                self.worker_environments = worker_environments.clone().into();
                 self.recovery = Some(Recovery::default());
                 self.announce_roles(events);
             }

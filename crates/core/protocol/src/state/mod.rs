@@ -14,8 +14,10 @@ mod speculation;
 mod stripe;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use respare_types::environment::EnvironmentChanges;
 use respare_types::event::{Outcome, Role};
 use respare_types::interval::CostHistory;
 use respare_types::pacing::EncodingPacer;
@@ -76,6 +78,9 @@ pub struct JobState {
     pub launches_with_fenced_nodes: BTreeSet<LaunchId>,
     /// The token of the output directory, if all nodes share it.
     pub output_token: Option<u64>,
+    /// By worker index, how the first worker has differed from `config.environment`. Its ranks get that
+    /// environment in every generation.
+    pub worker_environments: Arc<Vec<EnvironmentChanges>>,
     pub generation: Generation,
     /// Present until every rank of `generation` computes.
     pub recovery: Option<Recovery>,
@@ -229,6 +234,7 @@ impl JobState {
             cancelled_launches: BTreeSet::new(),
             launches_with_fenced_nodes: BTreeSet::new(),
             output_token: None,
+            worker_environments: Arc::default(),
             generation: Generation(0),
             recovery: None,
             program_failure: None,

@@ -27,6 +27,7 @@ use respare_net::frame::read_frame;
 use respare_preload::{PRELOAD_VARIABLE, replace_inherited_libraries};
 use respare_rank_ipc::environment::{APPLICATION_INDEX, PMI_RELAY};
 use respare_types::Rank;
+use respare_types::environment::EnvironmentChanges;
 use respare_types::ranks::{ProgramEnding, RankFailure};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use rustix::process::{Pid, Signal, geteuid, kill_process};
@@ -57,6 +58,8 @@ struct Handover {
     variables: Vec<(OsString, OsString)>,
     /// For each descriptor, the variable that holds its number.
     descriptor_variables: Vec<OsString>,
+    /// Present if the launcher has chosen another directory than its own, as `-wdir` does.
+    working_directory: Option<OsString>,
 }
 
 fn create_address(namespace: &str, worker_index: u32) -> io::Result<SocketAddr> {
@@ -74,6 +77,12 @@ pub(crate) fn bind_proxy_listener(namespace: &str, worker_index: u32) -> io::Res
     let listener = std::os::unix::net::UnixListener::bind_addr(&address)?;
     listener.set_nonblocking(true)?;
     UnixListener::from_std(listener)
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Launcher<'a> {
+    pub command: &'a str,
+    pub environment_changes: &'a EnvironmentChanges,
 }
 
 /// The launcher's process. Dropping it sends SIGTERM, so that the launcher ends its job step.
@@ -97,7 +106,10 @@ fn find_installed_executable() -> io::Result<PathBuf> {
     })
 }
 
-fn start_launcher(context: &GenerationContext, launcher: &str) -> io::Result<LauncherProcess> {
+fn start_launcher(
+    context: &GenerationContext,
+    launcher: Launcher<'_>,
+) -> io::Result<LauncherProcess> {
     let workers = context.exchange.get_workers();
     let hosts: Vec<_> = workers.iter().map(|peer| peer.address.ip().to_string()).collect();
     let layout = context.layout;
@@ -110,10 +122,13 @@ fn start_launcher(context: &GenerationContext, launcher: &str) -> io::Result<Lau
     let count_ranks = |worker_index| layout.get_worker_ranks(worker_index).len().to_string();
     let rank_counts = Vec::from_iter((0..layout.get_worker_count()).map(count_ranks));
     let mut command = Command::new("sh");
+    launcher.environment_changes.configure_command(&mut command);
     command
-        .args(["-c", &format!("exec env {} \"$@\"", launcher.trim()), "--mpi-launcher"])
+        .args(["-c", &format!("exec env {} \"$@\"", launcher.command.trim()), "--mpi-launcher"])
         .arg(find_installed_executable()?)
-        .args([LAUNCHER_PROXY_SUBCOMMAND, &context.namespace, &rank_counts.join(",")])
+        .args([LAUNCHER_PROXY_SUBCOMMAND, &context.namespace])
+        .arg(std::env::current_dir()?)
+        .arg(rank_counts.join(","))
         .env("RESPARE_RANK_COUNT", context.layout.rank_count.to_string())
         .env("RESPARE_RANKS_PER_NODE", layout.ranks_per_node.to_string())
         .env("RESPARE_WORKER_RANK_COUNTS", rank_counts.join(","))
@@ -189,7 +204,7 @@ impl Proxies {
     /// Fails with `TimedOut` if one is late.
     pub async fn start(
         context: &Arc<GenerationContext>,
-        launcher: &str,
+        launcher: Launcher<'_>,
         listener: UnixListener,
         failure_timeout: Duration,
         tasks: &mut JoinSet<()>,
@@ -210,7 +225,7 @@ impl Proxies {
 
     async fn accept_proxies(
         context: &Arc<GenerationContext>,
-        launcher: &str,
+        launcher: Launcher<'_>,
         listener: UnixListener,
         tasks: &mut JoinSet<()>,
     ) -> io::Result<Self> {
@@ -279,6 +294,12 @@ impl Proxies {
     ) -> Vec<OwnedFd> {
         let (handover, descriptors) =
             self.handovers.remove(&rank).expect("each local rank is configured once");
+        // The `-wdir` of the application has precedence.
+        if let Some(directory) =
+            handover.working_directory.filter(|_| command.get_current_dir().is_none())
+        {
+            command.current_dir(&directory).env("PWD", &directory);
+        }
         // The launcher has started one application, the proxy.
         if context.application_ends.len() > 1 {
             let index = find_application_index(&context.application_ends, rank.0);

@@ -1,7 +1,7 @@
 //! The process that the site's launcher starts in place of a rank.
 
 use std::env;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -22,12 +22,21 @@ const RANK_VARIABLES: [&str; 5] =
 
 /// Hands this process's connection to the launcher to its agent, and waits for the generation to end.
 /// Call it before opening any file. The arguments are those that follow the subcommand.
-pub fn run_launcher_proxy(namespace: &str, worker_rank_counts: &[u32]) -> io::Result<()> {
+pub fn run_launcher_proxy(
+    namespace: &str,
+    launcher_directory: &Path,
+    worker_rank_counts: &[u32],
+) -> io::Result<()> {
     let rank = RANK_VARIABLES.iter().find_map(|name| env::var(name).ok()?.parse().ok());
     let rank = Rank(rank.ok_or_else(|| {
         io::Error::other(format!("--mpi-launcher set none of {}", RANK_VARIABLES.join(", ")))
     })?);
-    let mut handover = Handover { rank, variables: Vec::new(), descriptor_variables: Vec::new() };
+    let mut handover = Handover {
+        rank,
+        variables: Vec::new(),
+        descriptor_variables: Vec::new(),
+        working_directory: find_requested_directory(launcher_directory)?,
+    };
     let mut descriptors = Vec::new();
     for (name, value) in env::vars_os() {
         if let Some(descriptor) = duplicate_descriptor(&name, &value)? {
@@ -63,6 +72,18 @@ pub fn run_launcher_proxy(namespace: &str, worker_rank_counts: &[u32]) -> io::Re
         let _ = stream.read_u8().await;
         Ok(())
     })
+}
+
+/// Returns the current directory, unless it is the default of a launcher that runs in `launcher_directory`.
+fn find_requested_directory(launcher_directory: &Path) -> io::Result<Option<OsString>> {
+    let current_directory = env::current_dir()?;
+    let is_current = |path: &Path| path.canonicalize().is_ok_and(|path| path == current_directory);
+    let is_default = match launcher_directory.is_dir() {
+        true => is_current(launcher_directory),
+        // On a host that lacks it, `mpiexec` falls back to the home directory, and `srun` to /tmp.
+        false => env::home_dir().into_iter().chain(["/tmp".into()]).any(|path| is_current(&path)),
+    };
+    Ok((!is_default).then(|| current_directory.into()))
 }
 
 /// Duplicates the inherited descriptor that a variable such as `PMI_FD` names.

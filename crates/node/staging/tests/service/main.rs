@@ -72,6 +72,7 @@ impl Node {
 
     fn launch_rank(&mut self, generation: u64, shared_file_system: bool, script: &str) -> Child {
         let plan = GenerationPlan {
+            environment_changes: Default::default(),
             generation: Generation(generation),
             worker_index: 0,
             workers: vec![Peer {

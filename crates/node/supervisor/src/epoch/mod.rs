@@ -187,8 +187,7 @@ struct RankCut {
     /// The stall so far, without the time since `held_since`.
     stall: Duration,
     held_since: Option<MonotonicTime>,
-    /// The signals whose effect `snapshot` holds.
-    signal_counts: Option<(Rank, crate::signals::SignalCounts)>,
+    signals: Option<crate::signals::SavedSignals>,
 }
 
 #[derive(Default)]

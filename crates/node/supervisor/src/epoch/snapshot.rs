@@ -19,7 +19,7 @@ use crate::event_loop::TaskResult;
 use crate::generation::Worker;
 use crate::restart_files;
 use crate::sharing::{HolderProgress, SharingResult};
-use crate::signals::create_counts_part;
+use crate::signals::create_signal_parts;
 
 /// The coordinator repeats this many refused epochs at once, and the next one after an interval.
 const MAX_OBSERVING_EPOCH_COUNT: u32 = 3;
@@ -401,10 +401,9 @@ impl Worker {
     }
 
     fn store_snapshot(&mut self, index: usize, snapshot: Part, started_at: MonotonicTime) {
-        let rank = &self.ranks[index];
-        let signal_counts = (rank.rank, rank.signals.received_counts.clone());
+        let signals = self.ranks[index].save_signals();
         let open = self.get_open_epoch();
-        open.ranks[index].signal_counts = Some(signal_counts);
+        open.ranks[index].signals = Some(signals);
         open.first_copy_at =
             Some(open.first_copy_at.map_or(started_at, |first| first.min(started_at)));
         open.ranks[index].snapshot = Some(snapshot);
@@ -476,10 +475,8 @@ impl OpenEpoch {
 
     /// Returns the shard of the ranks' state and the output `record`.
     pub(super) fn build_shard(&self, record: Part, predecessor: Option<&Manifest>) -> Arc<Shard> {
-        let signal_counts =
-            create_counts_part(self.ranks.iter().flat_map(|cut| &cut.signal_counts));
-        let parts =
-            self.iterate_state_parts().cloned().chain([record]).chain(signal_counts).collect();
+        let signals = create_signal_parts(self.ranks.iter().flat_map(|cut| &cut.signals));
+        let parts = self.iterate_state_parts().cloned().chain([record]).chain(signals).collect();
         let step = self.first_step.map_or(Step(0), |(_, step)| step);
         Arc::new(match predecessor {
             Some(predecessor) => Shard::new_successor(step, parts, predecessor),

@@ -159,6 +159,7 @@ impl Cluster {
     fn start_generation(&self) {
         for (node, worker_index) in self.nodes.iter().zip(0..) {
             node.supervisor.send(RankCommand::StartGeneration(GenerationPlan {
+                environment_changes: Default::default(),
                 generation: self.generation,
                 worker_index,
                 workers: self.peers.clone(),

@@ -11,9 +11,10 @@ use respare_agent::admin::AdminRequest;
 use respare_protocol::state::Phase;
 use respare_publisher::directory::OutputDirectory;
 use respare_publisher::has_job_ended;
-use respare_publisher::launch_record::{ADOPTED_JOB, LaunchRecord};
+use respare_publisher::launch_record::{ADOPTED_JOB, LaunchRecord, read_umask};
 use respare_slurm::variables::matches_any;
 use respare_types::JobId;
+use respare_types::environment::Environment;
 use rustix::fs::Mode;
 
 use super::AgentArguments;
@@ -48,6 +49,12 @@ fn is_job_variable(name: &OsStr, value: &OsStr) -> bool {
     !(matches_any(name, HOST_VARIABLES)
         || matches_any(name, DEVICE_VARIABLES) && has_own_device(name)
         || matches_any(name, PATH_VARIABLES) && Path::new(value).is_absolute())
+}
+
+/// Returns the settings of this process that a worker passes on to its successors.
+pub fn read_job_environment() -> Environment {
+    let variables = std::env::vars_os().filter(|(name, value)| is_job_variable(name, value));
+    Environment { variables: variables.collect(), umask: read_umask() }
 }
 
 /// Canonicalizes the part of `path` that exists.

@@ -34,6 +34,7 @@ impl Job {
         // A single node has nobody to dial, and does not listen.
         let dialer = Dialer::new(Secret::from_bytes(b"unused"), (Ipv4Addr::LOCALHOST, 0).into());
         let plan = GenerationPlan {
+            environment_changes: Default::default(),
             generation: Generation(0),
             worker_index: 0,
             workers: vec![dialer.get_local_peer()],

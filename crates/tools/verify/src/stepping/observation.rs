@@ -62,6 +62,7 @@ impl Observation {
                 | PartLabel::Parity
                 | PartLabel::Slice
                 | PartLabel::ProcessTree(_)
+                | PartLabel::TerminationHandlers(_)
                 | PartLabel::SignalCounts(_) => {}
             }
         }

@@ -55,6 +55,8 @@ impl<S: Clone> Membership<S> {
         let report = Report {
             is_ready_to_claim: state.is_ready_to_claim(),
             output_token: self.output_token,
+            environment_changes: (state.phase == Phase::Claiming)
+                .then(|| state.config.environment.list_changes(&context.config.job.environment)),
             seeds: context.own_seeds,
             probe: self.queries.probe,
             unreachable,

@@ -115,7 +115,10 @@ impl<S: Clone> Participant<S> {
             if !self.has_seen_save {
                 self.lost_time = self.lost_time.max(state.get_unsaved_interval());
             }
+            let mut environment = (*state.config.environment).clone();
+            environment.apply_changes(&state.worker_environments[worker_index as usize]);
             context.push_action(Action::Rank(RankCommand::StartGeneration(GenerationPlan {
+                environment_changes: context.config.job.environment.list_changes(&environment),
                 generation,
                 worker_index,
                 workers: state.get_workers().map(|worker| state.members[&worker].peer).collect(),
