@@ -21,9 +21,12 @@ addresses.
 
 ## Fix
 
-Open. The finder proposes: In a one-node allocation, listen on the node's address. Otherwise state the limit in the
-manual, and name it in the error; the case then has to accept that refusal.
+The agents of a one-node batch script listen on the address that Slurm has for the node. `--local` keeps loopback.
+
+## Cost
+
+Their ports are reachable from other hosts, as in a larger job.
 
 ## Test
 
-Case `slurm-one-node-job-cannot-be-taken-over`, which is expected to fail.
+Case `slurm-one-node-job-cannot-be-taken-over`.

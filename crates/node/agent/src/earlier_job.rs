@@ -24,14 +24,13 @@ use crate::addresses::replace_file;
 use crate::admin::{AdminRequest, send_request};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// A job that has replaced a voter needs this many nodes to continue.
-const MIN_QUORUM_SIZE: usize = 2;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) fn get_voters_path(output_directory: &Path, job: JobId) -> PathBuf {
     OutputDirectory::new(output_directory, job).get_hidden_path(format!("voters-{job}"))
 }
 
+/// Earlier builds read `voters` and `worker_count` too.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct MemberRecord {
     voters: Vec<SocketAddr>,
@@ -73,8 +72,8 @@ impl VoterRecorder {
     }
 }
 
-/// Returns whether the last job of `output_directory` runs on other hosts. Fails if most of its voters,
-/// or as many members as it has workers, stay silent for `answer_timeout`, since they may only be cut off.
+/// Returns whether the last job of `output_directory` runs on other hosts. Fails if one of its members
+/// stays silent for `answer_timeout`, since that may only be cut off, and have admitted new nodes.
 pub fn is_earlier_job_running(
     output_directory: &Path,
     secret: &Secret,
@@ -98,7 +97,7 @@ pub fn is_earlier_job_running(
             }
             if Instant::now() >= deadline {
                 return Err(io::Error::other(format!(
-                    "job {job} has not ended on this host, and may still run on others: too many of its members \
+                    "job {job} has not ended on this host, and may still run on others: some of its members \
                      {:?} did not answer within --unrecoverable-timeout; if it has ended, remove {}",
                     record.members,
                     path.display()
@@ -109,7 +108,7 @@ pub fn is_earlier_job_running(
     })
 }
 
-/// Returns whether `job` runs, unless too few of its members answer. Any of them may have become a voter.
+/// Returns whether `job` runs, or `None` if a member is silent.
 async fn ask_members(job: JobId, record: &MemberRecord, secret: &Secret) -> Option<bool> {
     let mut requests = JoinSet::from_iter(record.members.iter().map(|&address| {
         let secret = secret.clone();
@@ -132,8 +131,5 @@ async fn ask_members(job: JobId, record: &MemberRecord, secret: &Secret) -> Opti
             _ => {}
         }
     }
-    let silent_voters = record.voters.iter().filter(|voter| silent_members.contains(voter));
-    (2 * silent_voters.count() < record.voters.len()
-        && silent_members.len() < record.worker_count.max(MIN_QUORUM_SIZE))
-    .then_some(false)
+    silent_members.is_empty().then_some(false)
 }

@@ -15,6 +15,7 @@ use respare_types::signal::{BROADCAST_WINDOW, SignalDelivery};
 use crate::event_loop::TaskResult;
 use crate::generation::Worker;
 use crate::rank::{LocalRank, RankProcess};
+use crate::wrapper_signals::{list_inner_shells, signal_wrapper};
 
 /// A scheduler that signals an agent and its ranks does both within this time.
 const NODE_BROADCAST_WINDOW: Duration = Duration::from_millis(250);
@@ -121,15 +122,18 @@ pub(crate) fn create_signal_parts<'a>(
     labels.into_iter().flatten().map(|label| Part::from_bytes(label, Vec::new())).collect()
 }
 
-/// Signals the rank, and its wrapper script if that has a trap. A script without one would die.
+/// Signals the rank, and each of its wrapper scripts that has a trap. A script without one would die.
 fn send_signal(process: &RankProcess, number: i32) {
     let rank_pid = process.get_rank_pid();
+    let inner_shells = list_inner_shells(process.pid, rank_pid);
     if process.session.is_none() || process.is_connected() {
         // SAFETY: the call takes integers. It fails if the process has just exited.
         unsafe { libc::kill(rank_pid as i32, number) };
     }
     if process.pid != rank_pid {
-        crate::wrapper_signals::signal_wrapper(process.pid, number);
+        for pid in [process.pid].into_iter().chain(inner_shells) {
+            signal_wrapper(pid, number);
+        }
     }
 }
 

@@ -1,11 +1,13 @@
 //! Forwards a signal to a wrapper script that has a trap for it. A script without one would die.
 
+use procfs::process::Process;
 use respare_rank_ipc::process_tree::TRAP_REQUEST_CODE;
 
 use crate::signals::{contains_signal, read_status};
 
 /// glibc's `SIGSETXID`, which the image runtime handles in every process of a rank.
 const SUSPENSION_SIGNAL: i32 = 33;
+const SHELL_NAMES: [&str; 8] = ["sh", "bash", "dash", "ksh", "ksh93", "zsh", "csh", "tcsh"];
 
 /// Sends the request `code` to the image runtime of a thread.
 pub(crate) fn send_runtime_request(pid: i32, thread_id: i32, code: i32) {
@@ -17,6 +19,28 @@ pub(crate) fn send_runtime_request(pid: i32, thread_id: i32, code: i32) {
         let address = &raw const information;
         libc::syscall(libc::SYS_rt_tgsigqueueinfo, pid, thread_id, SUSPENSION_SIGNAL, address);
     }
+}
+
+/// Returns the shells between the wrapper `wrapper_pid` and its descendant `rank_pid`. A tool such as `timeout`
+/// is omitted, since it would pass a second copy of a signal to the rank.
+pub(crate) fn list_inner_shells(wrapper_pid: u32, rank_pid: u32) -> Vec<u32> {
+    let (mut shell_pids, mut pid) = (Vec::new(), rank_pid);
+    while pid != wrapper_pid {
+        let Some(status) = read_status(pid) else { return Vec::new() };
+        if pid != rank_pid && is_shell(pid) {
+            shell_pids.push(pid);
+        }
+        pid = status.ppid as u32;
+    }
+    shell_pids
+}
+
+fn is_shell(pid: u32) -> bool {
+    let words = Process::new(pid as i32).and_then(|process| process.cmdline()).unwrap_or_default();
+    words
+        .first()
+        .and_then(|path| path.rsplit('/').next())
+        .is_some_and(|name| SHELL_NAMES.contains(&name))
 }
 
 /// Sends signal `number` to the wrapper `pid`, if that has a trap for it.

@@ -14,6 +14,7 @@
 mod kernel;
 mod identity;
 mod image;
+mod launch_tag;
 
 #[cfg(feature = "staging")]
 mod agent;

@@ -88,6 +88,8 @@ enum InternalCommand {
     LauncherTask {
         #[arg(long)]
         detached: bool,
+        #[arg(long)]
+        group_id: Option<u32>,
         socket_name: String,
     },
     #[command(name = run::SIGNAL_TASK_SUBCOMMAND)]
@@ -203,7 +205,9 @@ fn run_internal_command(command: InternalCommand) -> anyhow::Result<ExitCode> {
             verify_interruption::wait_for_cleanup(cleanup_pid, signal)
         }
         TraceBatchScript { script_pid } => run::run_tracer(script_pid),
-        LauncherTask { detached, socket_name } => run::run_launcher_task(&socket_name, detached),
+        LauncherTask { detached, group_id, socket_name } => {
+            run::run_launcher_task(&socket_name, detached, group_id)
+        }
         SignalTask { launcher_pid } => run::run_signal_task(launcher_pid),
         RequestSpare(arguments) => run::request_spare(arguments),
         SrunStep { output_directory, arguments } => {

@@ -72,6 +72,13 @@ pub fn resolve_address(
         .with_context(|| format!("{option} {text:?} has no address"))
 }
 
+/// Returns the address on which Slurm reaches this node.
+pub fn find_slurm_ip() -> anyhow::Result<IpAddr> {
+    let name = respare_slurm::query_node_address()?;
+    // The route lookup needs a port, and sends nothing to it.
+    find_own_address(&[resolve_address("Slurm's NodeAddr", &name, Some(1))?])
+}
+
 /// Returns the address of the interface that leads to the seeds. Connecting a UDP socket only
 /// looks up the route.
 pub fn find_own_address(seeds: &[SocketAddr]) -> anyhow::Result<IpAddr> {

@@ -26,5 +26,8 @@ pub use allocation::{
     is_single_node_script, read_batch_script_pid, read_job_id, unescape_argument,
 };
 pub use site_config::SiteConfig;
-pub use step::{SlurmStep, find_leaf_switch, is_on_allocated_node, read_srun_ip, signal_step};
+pub use step::{
+    SlurmStep, find_leaf_switch, is_on_allocated_node, query_node_address, read_srun_ip,
+    signal_step,
+};
 pub use task_variables::list_task_variables;

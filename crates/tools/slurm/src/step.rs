@@ -81,15 +81,16 @@ impl SlurmStep {
         }
         Ok(query_job(self.job_id, "%D")?.context("squeue does not list this job")?.parse()?)
     }
+}
 
-    /// Returns the host name or IP address on which Slurm reaches this node.
-    pub fn query_node_address(&self) -> anyhow::Result<String> {
-        let arguments =
-            ["--all", "--noheader", "--Node", "--format=%o", "--nodes", &self.node_name];
-        let addresses = run_slurm_command("sinfo", &arguments)?;
-        let address = addresses.split_whitespace().next();
-        Ok(address.with_context(|| format!("sinfo does not list {}", self.node_name))?.to_owned())
-    }
+/// Returns the host name or IP address on which Slurm reaches this node. `PrivateData=nodes` hides it from
+/// users, and its default is the node's name.
+pub fn query_node_address() -> anyhow::Result<String> {
+    let name = read_node_name()?;
+    let arguments = ["--all", "--noheader", "--Node", "--format=%o", "--nodes", &name];
+    let addresses =
+        run_slurm_command("sinfo", &arguments).inspect_err(|error| tracing::debug!("{error:#}"));
+    Ok(addresses.unwrap_or_default().split_whitespace().next().map_or(name, str::to_owned))
 }
 
 /// Sends the signal `number` to the step of this Slurm job that has the name `step_name`.

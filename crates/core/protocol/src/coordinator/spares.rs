@@ -16,6 +16,8 @@ use crate::state::Phase;
 
 /// Each failed request doubles the delay before the next one, up to this many times.
 const MAX_DOUBLING_COUNT: u32 = 10;
+/// A job that waits for a node repeats its request this often before it gives up, whatever has failed earlier.
+const MIN_ATTEMPT_COUNT: u32 = 10;
 /// In failure timeouts: how long a relocated node counts as a spare before it has rejoined.
 const REJOIN_FACTOR: u32 = 5;
 
@@ -93,8 +95,11 @@ impl Coordinator {
             }
         }
         let failure_count = state.counters.failed_request_count;
-        let delay =
+        let mut delay =
             state.config.failure_timeout * ((1 << failure_count.min(MAX_DOUBLING_COUNT)) - 1);
+        if state.count_unreplaced_members() > 0 {
+            delay = delay.min(state.config.unrecoverable_timeout / MIN_ATTEMPT_COUNT);
+        }
         let is_due = timers.last_failure.get_elapsed(failure_count, now) >= delay;
         let request = state.counters.last_spare_request + 1;
         (is_due && state.count_missing_spares() > usize::from(now < timers.rejoin_deadline))

@@ -16,6 +16,9 @@ use crate::JobState;
 use crate::entry::Candidate;
 use crate::message::{JoinRequest, Leader, MemberMessage, Message, Update};
 
+/// A request can precede the job, and a long failure timeout must not delay its repetition.
+const MAX_JOIN_INTERVAL: Duration = Duration::from_millis(500);
+
 #[derive(Default)]
 pub(super) struct Discovery {
     join_timer: PeriodicTimer,
@@ -111,7 +114,7 @@ impl Discovery {
         let now = context.clock.now;
         let job = context.config.job.clone();
         self.leader.take_if(|(_, heard_at)| now - *heard_at >= job.get_suspicion_timeout());
-        if self.join_timer.take_due(now, job.get_tick_interval() * 2) {
+        if self.join_timer.take_due(now, MAX_JOIN_INTERVAL.min(job.get_tick_interval() * 2)) {
             self.send_joins(context);
         }
         if let Some(outcome) = self.find_failure(context) {

@@ -4,7 +4,7 @@ use super::arguments::AgentArguments;
 use super::network_choice::NetworkChooser;
 use crate::job_directory::may_have_live_job;
 use crate::monitor::JobLocation;
-use crate::network::{find_own_address, resolve_address};
+use crate::network::{find_own_address, find_slurm_ip, resolve_address};
 use crate::secret::read_secret;
 use crate::spares::has_requesting_job_ended;
 use anyhow::{Context, ensure};
@@ -160,12 +160,8 @@ impl AgentArguments {
         self.job.release_output_directory(crate::job_directory::AGENT_EXIT_TIMEOUT)?;
         let secret = secret.map_or_else(|| rendezvous.agree_on_secret(), Ok)?;
         let (listener, address) = self.node.listen.bind_listener(0, || {
-            let name = step
-                .query_node_address()
-                .context("cannot find this node's address; pass --interface")?;
-            // The route lookup needs a port, and sends nothing to it.
             let slurm_ip =
-                find_own_address(&[resolve_address("Slurm's NodeAddr", &name, Some(1))?])?;
+                find_slurm_ip().context("cannot find this node's address; pass --interface")?;
             let (secret, node_name) = (Secret::from_bytes(&secret), &step.node_name);
             NetworkChooser { rendezvous: &rendezvous, secret, agent_count, node_name }
                 .choose_ip(slurm_ip)

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::sync::LazyLock;
@@ -89,7 +89,7 @@ impl<'a> Launcher<'a> {
             secret: take_over
                 .map_or_else(|| Secret::generate_text().into_bytes(), |it| it.secret.clone()),
             take_over: take_over.map(|it| (it.job, it.launch)),
-            address: (Ipv4Addr::LOCALHOST, 0).into(),
+            address: (choose_listen_ip(arguments), 0).into(),
             seeds: Vec::new(),
             known_addresses: take_over.map(|it| it.addresses.clone()).unwrap_or_default(),
             node: None,
@@ -376,9 +376,7 @@ impl<'a> Launcher<'a> {
         }
         loop {
             let mut children = list_children()?;
-            children.retain(|child| {
-                *child != self.cleanup.get_pid() && !INHERITED_CHILDREN.contains(child)
-            });
+            children.retain(|child| *child != self.cleanup.get_pid() && !is_inherited(*child));
             if children.is_empty() {
                 return Ok(());
             }
@@ -388,6 +386,23 @@ impl<'a> Launcher<'a> {
             })?;
         }
     }
+}
+
+/// The agents of a one-node Slurm job listen on the node's address, so that another job can take it over.
+fn choose_listen_ip(arguments: &RunArguments) -> IpAddr {
+    // A container can have the variables of a Slurm job without its commands.
+    let is_slurm_node =
+        !arguments.local && respare_slurm::is_single_node_script() && which::which("sinfo").is_ok();
+    let ip = is_slurm_node.then(crate::network::find_slurm_ip);
+    let ip = ip.and_then(|it| it.inspect_err(|error| tracing::debug!("{error:#}")).ok());
+    ip.unwrap_or(Ipv4Addr::LOCALHOST.into())
+}
+
+/// Returns whether `child` is one of [`INHERITED_CHILDREN`], or an orphan that they have left. Each agent has
+/// its own process group, so no process of the job is in this one's.
+fn is_inherited(child: Pid) -> bool {
+    INHERITED_CHILDREN.contains(&child)
+        || !INHERITED_CHILDREN.is_empty() && process::getpgid(Some(child)) == Ok(process::getpgrp())
 }
 
 /// The children from before the `exec` of this program, such as the reader in `exec > >(tee log)`. They

@@ -10,9 +10,10 @@ use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::linux::net::SocketAddrExt;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::os::unix::process::CommandExt;
-use std::process::{ExitCode, Stdio};
+use std::process::{Command, ExitCode, Stdio};
 use std::sync::LazyLock;
 
 use anyhow::{Context, bail, ensure};
@@ -22,7 +23,7 @@ use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags,
 };
-use rustix::process::{Pid, Signal, getpid, getuid, kill_process};
+use rustix::process::{Pid, Signal, getgid, getpid, getuid, kill_process};
 use serde::{Deserialize, Serialize};
 
 use super::batch_script::wait_for_exit;
@@ -90,13 +91,18 @@ fn send_inheritance(mut stream: UnixStream) -> anyhow::Result<Vec<RawFd>> {
 }
 
 /// Runs this command in a step, and returns its exit status. After an error nothing has started.
-pub fn run_in_step() -> anyhow::Result<ExitCode> {
+pub fn run_in_step(script: &Process) -> anyhow::Result<ExitCode> {
     let name = format!("{STEP_NAME}-{:032x}", rand::random::<u128>());
     let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
     listener.set_nonblocking(true)?;
-    let arguments = [LAUNCHER_TASK_SUBCOMMAND.into(), name.into()];
-    let mut srun =
-        tokio::process::Command::from(respare_slurm::create_local_step(STEP_NAME, &arguments)?);
+    let arguments = [
+        LAUNCHER_TASK_SUBCOMMAND.into(),
+        format!("--group-id={}", getgid().as_raw()).into(),
+        name.into(),
+    ];
+    let srun = respare_slurm::create_local_step(STEP_NAME, &arguments)?;
+    // Slurm refuses a step whose `srun` has another group than the job.
+    let mut srun = tokio::process::Command::from(change_group(srun, script.status()?.rgid)?);
     srun.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true);
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let listener = tokio::net::UnixListener::from_std(listener)?;
@@ -128,7 +134,7 @@ pub fn run_in_step() -> anyhow::Result<ExitCode> {
     })
 }
 
-/// Returns what `sg` or a container changes, and a step cannot take over.
+/// Returns what must be equal in the proxy and the launcher.
 fn read_identity(process: &Process) -> anyhow::Result<impl PartialEq + use<>> {
     let (status, namespaces) = (process.status()?, process.namespaces()?.0);
     let namespaces = ["mnt", "user", "pid", "net"]
@@ -205,11 +211,37 @@ fn execute_launcher(mut stream: &UnixStream) -> anyhow::Result<ExitCode> {
     std::process::exit(1)
 }
 
+/// Returns a command that runs `command` with the real group `group_id`.
+fn change_group(command: Command, group_id: u32) -> anyhow::Result<Command> {
+    if group_id == getgid().as_raw() {
+        return Ok(command);
+    }
+    let entry = Command::new("getent").args(["group", &group_id.to_string()]).output()?.stdout;
+    let name = entry.split(|&byte| byte == b':').next().unwrap_or_default();
+    let words = [command.get_program()].into_iter().chain(command.get_args());
+    let line = shlex::bytes::try_join(words.map(OsStr::as_bytes))?;
+    let mut group_command = Command::new("sg");
+    group_command.args([name, b"-c", &[b"exec ", &*line].concat()].map(OsStr::from_bytes));
+    for (name, value) in command.get_envs() {
+        match value {
+            Some(value) => group_command.env(name, value),
+            None => group_command.env_remove(name),
+        };
+    }
+    Ok(group_command)
+}
+
 /// The task of the step. It runs the launcher as an orphan, since Slurm's signals to a step are for the ranks.
-pub fn run_launcher_task(socket_name: &str, is_detached: bool) -> anyhow::Result<ExitCode> {
+/// `group_id` is that of the proxy, which can run under `sg`.
+pub fn run_launcher_task(
+    socket_name: &str,
+    is_detached: bool,
+    group_id: Option<u32>,
+) -> anyhow::Result<ExitCode> {
     if !is_detached {
         let mut command = create_own_command()?;
         command.args([LAUNCHER_TASK_SUBCOMMAND, "--detached", socket_name]);
+        let command = change_group(command, group_id.context("the task needs --group-id")?)?;
         return Ok(crate::detached::run_detached(
             command,
             Signal::KILL,

@@ -78,7 +78,7 @@ pub fn run_job(
         (Some(script), None) if script.pid as u32 != std::process::id() => {
             match batch_script::hold_batch_step(script.pid) {
                 Ok(lock) => Some(lock),
-                Err(trace_error) => match launcher_step::run_in_step() {
+                Err(trace_error) => match launcher_step::run_in_step(&script) {
                     Ok(exit_code) => return Ok(exit_code),
                     Err(step_error) => {
                         crate::console::print_diagnostic(&format!(

@@ -1,0 +1,25 @@
+# A long failure timeout delays the start
+
+## Found by
+
+A tester, as a lead.
+
+## Symptom
+
+With `--failure-timeout 20m`, 2 of 3 jobs had not started after 15 s.
+
+## Cause
+
+An agent whose first request preceded the job repeated it after a tenth of the failure timeout.
+
+## Fix
+
+It repeats the request after at most 500 ms.
+
+## Cost
+
+None up to a failure timeout of 5 s.
+
+## Test
+
+Case `long-failure-timeout-delays-start`.
