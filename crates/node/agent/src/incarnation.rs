@@ -44,8 +44,8 @@ use crate::ports::{DisturbedStart, ProbePlan, probe_ports, watch_ports};
 use crate::scrub::Scrubber;
 use crate::signal_clock::{follow_job_time, serve_job_time};
 use crate::signals::{
-    MAX_IDLE_TIME, StallDetector, USER_SIGNALS, create_job_signal, list_termination_signals,
-    wait_for_interruption, watch_signals,
+    MAX_IDLE_TIME, SignalReceiver, StallDetector, USER_SIGNALS, create_job_signal,
+    list_termination_signals, wait_for_interruption,
 };
 use crate::speed_probe::{SpeedProber, serve_exchange};
 use crate::waiting::WaitMonitor;
@@ -153,6 +153,7 @@ pub(crate) async fn run_incarnation(
     config: &AgentConfig,
     endpoint: Endpoint,
     history: &mut History,
+    signal_receiver: &mut Option<SignalReceiver>,
 ) -> io::Result<Exit> {
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let (inbox, dialer) = (Inbox(sender), endpoint.get_dialer());
@@ -166,16 +167,19 @@ pub(crate) async fn run_incarnation(
         endpoint
             .serve(move |accepted| connection_inbox.deliver_input(Received::Connection(accepted))),
     );
-    let signal_inbox = inbox.clone();
     let interruption_inbox = inbox.clone();
     tokio::spawn(async move {
         wait_for_interruption().await;
         interruption_inbox.deliver_input(Received::Interruption)
     });
-    let forwarded_signals = config.forwarded_signals.iter().copied();
-    watch_signals(list_termination_signals().chain(forwarded_signals), move |number| {
-        signal_inbox.deliver_input(Received::Signal(number))
-    })?;
+    let signal_receiver = match signal_receiver {
+        Some(receiver) => receiver,
+        None => {
+            let forwarded_signals = config.forwarded_signals.iter().copied();
+            signal_receiver
+                .insert(SignalReceiver::new(list_termination_signals().chain(forwarded_signals))?)
+        }
+    };
 
     let directory_check = respare_publisher::check_output_directory(
         &config.output_directory,
@@ -256,11 +260,11 @@ pub(crate) async fn run_incarnation(
             return Ok(Exit::Terminated(termination));
         }
         // Timing out is the regular way to reach the next poll.
-        let _ = timeout(
-            event_loop.node.get_poll_interval().min(MAX_IDLE_TIME),
-            receiver.recv_many(&mut batch, MAX_BATCH_SIZE),
-        )
-        .await;
+        let poll_interval = event_loop.node.get_poll_interval().min(MAX_IDLE_TIME);
+        tokio::select! {
+            _ = timeout(poll_interval, receiver.recv_many(&mut batch, MAX_BATCH_SIZE)) => {}
+            number = signal_receiver.receive_signal() => batch.push(Received::Signal(number)),
+        }
         event_loop.history.stall_detector.record_activity();
         for received in batch.drain(..) {
             if let Some(exit) = event_loop.handle_received(received)? {

@@ -73,6 +73,7 @@ fn run_incarnations(config: &AgentConfig, listener: &TcpListener) -> io::Result<
     let mut history = History::new(config)?;
     respare_supervisor::record_termination_senders()?;
     signals::record_signal_senders(config.forwarded_signals)?;
+    let mut signal_receiver = None;
     loop {
         // Dropping the runtime closes every connection of the incarnation.
         let runtime = respare_net::runtime::build_with_permanent_threads(
@@ -80,7 +81,8 @@ fn run_incarnations(config: &AgentConfig, listener: &TcpListener) -> io::Result<
         )?;
         let dialer = Dialer::new(config.secret.clone(), config.address);
         let endpoint = Endpoint::new(listener.try_clone()?, dialer);
-        let exit = runtime.block_on(run_incarnation(config, endpoint, &mut history));
+        let exit =
+            runtime.block_on(run_incarnation(config, endpoint, &mut history, &mut signal_receiver));
         runtime.shutdown_background();
         return Ok(match exit? {
             Exit::Terminated(Termination::Fenced | Termination::Dissolved(None)) => continue,

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicI32, Ordering};
 use std::sync::{LazyLock, Mutex};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use libc::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU};
 use respare_types::signal::{Burst, JobSignal};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 
 /// The signals that are only forwarded.
@@ -121,6 +122,30 @@ fn is_ignored(number: i32) -> bool {
         let mut current: libc::sigaction = std::mem::zeroed();
         libc::sigaction(number, std::ptr::null(), &mut current);
         current.sa_sigaction == libc::SIG_IGN
+    }
+}
+
+/// Receives signals in successive runtimes. One that arrives between two of them stays pending.
+pub(crate) struct SignalReceiver(Vec<(i32, Signal)>);
+
+impl SignalReceiver {
+    /// Call it within a runtime.
+    pub fn new(numbers: impl IntoIterator<Item = i32>) -> io::Result<Self> {
+        let streams = BTreeSet::from_iter(numbers)
+            .into_iter()
+            .map(|number| Ok((number, signal(SignalKind::from_raw(number))?)));
+        streams.collect::<io::Result<_>>().map(Self)
+    }
+
+    /// It can be cancelled.
+    pub async fn receive_signal(&mut self) -> i32 {
+        std::future::poll_fn(|context| {
+            let ready = self.0.iter_mut().find_map(|(number, stream)| {
+                stream.poll_recv(context).is_ready().then_some(*number)
+            });
+            ready.map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
     }
 }
 

@@ -91,6 +91,8 @@ pub(crate) fn configure_libraries(context: &GenerationContext, rank: Rank, comma
     let hosts = context.exchange.get_workers().iter().map(|peer| peer.address.ip());
     let is_one_host = hosts.filter(|host| !host.is_loopback()).collect::<HashSet<_>>().len() <= 1;
     let interface = if is_one_host { Some("lo") } else { context.interface.as_deref() };
+    // Open MPI would connect to its own host through an address that several have, such as that of `docker0`.
+    let interface = interface.or(context.fence.get_unambiguous_interface());
     if let Some(interface) =
         interface.filter(|_| get_variable(command, INCLUSION_VARIABLE).is_none())
         && !has_exclusion(|name| get_variable(command, name), None)

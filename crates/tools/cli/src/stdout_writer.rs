@@ -14,7 +14,7 @@ use rustix::fs::{OFlags, fcntl_getfl};
 
 use crate::console::print_diagnostic;
 
-const STDOUT_PATH: &str = "/proc/self/fd/1";
+pub const STDOUT_PATH: &str = "/proc/self/fd/1";
 pub const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub fn is_temporary_error(error: &io::Error) -> bool {

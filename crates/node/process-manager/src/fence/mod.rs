@@ -94,6 +94,8 @@ pub(crate) struct Hosts {
     addresses: BTreeSet<u32>,
     filter: Vec<SockFilter>,
     policy: Vec<u32>,
+    /// The agent's interface, if another interface of this host has an address of another host.
+    unambiguous_interface: Option<String>,
 }
 
 /// Exchanges the addresses of this host, and of the workers that have left, with all workers.
@@ -117,14 +119,31 @@ pub(crate) async fn exchange_hosts(exchange: &Exchange, is_local: bool) -> io::R
             postcard::from_bytes(&data).map_err(io::Error::other)?;
         known_workers.extend(former_workers);
     }
+    let (own_ip, mut remote_addresses) =
+        (workers[exchange.get_worker_index() as usize].address.ip(), BTreeSet::<u32>::new());
     for (worker, data) in workers.iter().zip(contributions) {
         let worker_addresses: Vec<u32> = postcard::from_bytes(&data).map_err(io::Error::other)?;
         addresses.extend(&worker_addresses);
+        if !worker_addresses.contains(&fold_address(&own_ip)) {
+            remote_addresses.extend(&worker_addresses);
+        }
         known_workers.insert(worker.incarnation, worker_addresses);
     }
     let known_addresses = known_workers.values().flatten().copied().collect();
     let policy = encode_job_policy(&addresses, &known_addresses);
-    Ok(Hosts { policy, filter: build_job_filter(&addresses, &known_addresses), addresses })
+    let has_ambiguous_address = interfaces.iter().any(|interface| {
+        let ip = interface.ip();
+        ip.is_ipv4() && !ip.is_loopback() && remote_addresses.contains(&fold_address(&ip))
+    });
+    let own_interface = interfaces.into_iter().find(|interface| interface.ip() == own_ip);
+    let unambiguous_interface =
+        own_interface.filter(|_| has_ambiguous_address).map(|interface| interface.name);
+    Ok(Hosts {
+        unambiguous_interface,
+        policy,
+        filter: build_job_filter(&addresses, &known_addresses),
+        addresses,
+    })
 }
 
 pub(crate) struct Fence {
@@ -161,6 +180,11 @@ impl Fence {
             preloaded_filter::publish_filter(&self.directory, &hosts.filter, &hosts.policy)?;
         }
         Ok((!is_local).then_some(hosts))
+    }
+
+    /// Returns `Hosts::unambiguous_interface`, once the workers have exchanged their addresses.
+    pub fn get_unambiguous_interface(&self) -> Option<&str> {
+        self.hosts.get()?.as_ref()?.unambiguous_interface.as_deref()
     }
 
     pub fn add_rank_process(&self, pid: u32) {

@@ -26,6 +26,9 @@ pub struct Status {
     pub saved_epoch_count: u64,
     pub rollback_count: u32,
     pub fenced_node_count: usize,
+    /// Of the fenced nodes, those that have left after a drain or a take-over.
+    #[serde(skip)]
+    drained_node_count: usize,
     pub spare_count: usize,
     pub interval_seconds: Option<f64>,
     pub stripes: Vec<StripeStatus>,
@@ -151,6 +154,7 @@ impl Status {
             saved_epoch_count: state.counters.saved_epoch_count,
             rollback_count: state.counters.failure_count,
             fenced_node_count: state.fenced.len(),
+            drained_node_count: state.fenced.values().filter(|&&is_drained| is_drained).count(),
             spare_count: state.get_available_spares().count(),
             interval_seconds: state
                 .get_checkpoint_interval(state.run_time)
@@ -195,7 +199,8 @@ impl Status {
                 "Failures",
                 format!(
                     "{} nodes fenced, {} rollbacks",
-                    self.fenced_node_count, self.rollback_count
+                    self.fenced_node_count - self.drained_node_count,
+                    self.rollback_count
                 ),
             ),
         ];

@@ -3,6 +3,7 @@
 mod arguments;
 mod batch_script;
 mod cleanup;
+mod last_write;
 mod launcher;
 mod launcher_step;
 mod local_agent;

@@ -15,10 +15,13 @@ use respare_publisher::{
 };
 use tokio::sync::oneshot;
 
+use super::last_write::LastWrite;
 use super::stdout_journal::{JournalFiles, JournalWriter, Recovery};
 use super::take_over::RECORD_POLL_INTERVAL;
 use crate::console::print_diagnostic;
-use crate::stdout_writer::{RETRY_DELAY, StdoutWriter, is_temporary_error, retry_during_outage};
+use crate::stdout_writer::{
+    RETRY_DELAY, STDOUT_PATH, StdoutWriter, is_temporary_error, retry_during_outage,
+};
 
 const STDOUT_BUFFER_BYTES: usize = 256 << 10;
 /// How often failed operations on the journal and the spool are repeated.
@@ -66,6 +69,12 @@ fn copy_to_stdout(
     let mut stdout = StdoutWriter::open()?;
     let may_retry = || !progress.has_input_ended.load(SeqCst);
     while let Some(text) = retry_during_outage(may_retry, |_| reader.read_batch())? {
+        if let Some(files) = &files
+            && let Some(write) = LastWrite::describe(STDOUT_PATH, printed_bytes, &text)
+        {
+            // Without this record, the next launch can only repeat text.
+            files.record_write(&write).unwrap_or_else(|error| tracing::debug!("stdout: {error:#}"));
+        }
         if files.as_ref().is_some_and(JournalFiles::is_taken_for_lost) {
             return Err(ErrorKind::BrokenPipe.into());
         }

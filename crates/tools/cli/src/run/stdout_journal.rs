@@ -8,6 +8,7 @@
 //! | `snapshot-L-S` | The state of the merger, and then its held text |
 //! | `updates-L-S` | The updates that have arrived since then |
 //! | `printed-L` | The offset up to which the text has been printed |
+//! | `writing-L` | The [`LastWrite`], which can be ahead of `printed-L` |
 //! | `end-L` | The offset up to which L prints, or `lost` if the next launch has created the file first |
 //! | `undelivered-L` | Exists while text before that offset may not have reached its destination |
 
@@ -27,6 +28,7 @@ use respare_types::JobId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::last_write::LastWrite;
 use crate::message_spool::{encode_header, read_record};
 
 const LOST_VALUE: &str = "lost";
@@ -139,6 +141,12 @@ impl JournalFiles {
         self.write_synced(&self.get_path("printed"), format!("{printed_bytes:020}").as_bytes(), 0)
     }
 
+    pub fn record_write(&self, write: &LastWrite) -> anyhow::Result<()> {
+        let mut bytes = Vec::new();
+        write_record(&mut bytes, write)?;
+        Ok(self.write_synced(&self.get_path("writing"), &bytes, 0)?)
+    }
+
     pub fn record_delivery(&self, is_delivered: bool) -> io::Result<()> {
         let path = self.get_path("undelivered");
         match is_delivered {
@@ -188,6 +196,17 @@ impl JournalFiles {
         for path in [list_files(directory, "printed")?, list_files(directory, "end")?].concat() {
             // `end-L` can have `LOST_VALUE`, and a crash can leave `printed-L` empty.
             skipped_bytes = read_value(&path)?.parse().unwrap_or(0).max(skipped_bytes);
+        }
+        for path in list_files(directory, "writing")? {
+            let write =
+                read_decoded_record::<LastWrite>(&mut BufReader::new(open_for_reading(&path)?))?;
+            // The file can be on the lost host's own disk.
+            if let Some(write) = write
+                && write.printed_bytes + write.length > skipped_bytes
+                && write.is_complete().unwrap_or(false)
+            {
+                skipped_bytes = write.printed_bytes + write.length;
+            }
         }
         let create_merger = |mut state: MergerState| {
             state.skipped_bytes = skipped_bytes;
