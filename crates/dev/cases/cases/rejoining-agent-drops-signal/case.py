@@ -2,7 +2,14 @@ import os
 import signal
 import time
 
-from compile_and_compare import compare_values, compile_source, exit_with_result, is_control, require_precondition, start_job
+from compile_and_compare import (
+    compare_values,
+    compile_source,
+    exit_with_result,
+    is_control,
+    require_precondition,
+    start_job,
+)
 
 model = compile_source("../csh-unlimit-ends-job/model.c", mpi="mpich")
 job = start_job("job", [model], failure_timeout="2s", timeout=60, gate_steps=[60])
