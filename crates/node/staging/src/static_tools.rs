@@ -90,7 +90,7 @@ enum Lookup {
     ChangeDirectory,
 }
 
-/// Returns the kind of the call, and whether a directory descriptor precedes its path.
+/// Returns the kind of the call, and whether a descriptor precedes its path.
 fn classify_call(registers: &Registers) -> Option<(Lookup, bool)> {
     let inspect = |flags: u64| Lookup::Inspect(flags & AT_SYMLINK_NOFOLLOW as u64);
     Some(match registers.orig_rax as i64 {
@@ -109,6 +109,14 @@ fn classify_call(registers: &Registers) -> Option<(Lookup, bool)> {
         libc::SYS_statx => (inspect(registers.rdx), true),
         libc::SYS_newfstatat | libc::SYS_faccessat2 => (inspect(registers.r10), true),
         libc::SYS_execveat => (inspect(registers.r8), true),
+        libc::SYS_inotify_add_watch => {
+            let follows_link = registers.rdx as u32 & libc::IN_DONT_FOLLOW == 0;
+            (inspect(if follows_link { 0 } else { u64::MAX }), true)
+        }
+        libc::SYS_name_to_handle_at => {
+            let follows_link = registers.r8 as c_int & libc::AT_SYMLINK_FOLLOW != 0;
+            (inspect(if follows_link { 0 } else { u64::MAX }), true)
+        }
         _ => return None,
     })
 }
@@ -258,6 +266,7 @@ fn read_call(
     has_directory: bool,
 ) -> Option<PathCall> {
     let (directory, address) = match has_directory {
+        true if registers.orig_rax == libc::SYS_inotify_add_watch as u64 => (AT_FDCWD, registers.rsi),
         true => (registers.rdi as c_int, registers.rsi),
         false => (AT_FDCWD, registers.rdi),
     };

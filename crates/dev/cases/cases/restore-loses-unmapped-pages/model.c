@@ -5,7 +5,10 @@
 
 #include "unmodified.h"
 
-enum { PAGE_BYTES = 4096, PAGE_COUNT = 600, TOTAL_BYTES = PAGE_COUNT * PAGE_BYTES, WRITABLE = PROT_READ | PROT_WRITE };
+#ifndef PAGE_COUNT
+#define PAGE_COUNT 600
+#endif
+enum { PAGE_BYTES = 4096, TOTAL_BYTES = PAGE_COUNT * PAGE_BYTES, WRITABLE = PROT_READ | PROT_WRITE };
 
 static char get_expected_byte(int page) { return page % 3 ? 1 + page % 100 : 0; }
 

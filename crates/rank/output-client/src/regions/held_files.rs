@@ -10,14 +10,14 @@ use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
-use std::{env, fs, io};
+use std::{env, fs, io, process};
 
 use respare_types::Generation;
-use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+use rustix::fs::{FileType, OFlags, fcntl_getfl, fcntl_setfl, fstat};
 use rustix::io::{FdFlags, fcntl_getfd};
 use serde::{Deserialize, Serialize};
 
-use crate::open_files::{OpenFile, parse_path};
+use crate::open_files::{OpenFile, list_descriptors, parse_path};
 use crate::protocol::LAUNCH_DIRECTORY_VARIABLE;
 
 /// Identifies a held file in every process of a rank.
@@ -45,6 +45,40 @@ const DISCARDED_STREAM: &str = "/dev/null";
 const STDOUT_PIPE_STREAM: &str = "/dev/stdout";
 /// A path in `/proc` that leads to that pipe.
 static STDOUT_PIPE_PATH: OnceLock<PathBuf> = OnceLock::new();
+
+/// The saved name of a stream that leads to the stderr with which the process has started.
+const FIRST_STDERR_STREAM: &str = "/dev/stderr";
+/// The device and inode of that, if it is a pipe.
+static FIRST_STDERR_ID: OnceLock<(u64, u64)> = OnceLock::new();
+
+/// The program can redirect its stderr before its first call of the API.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static CONSTRUCTOR: extern "C" fn() = record_first_stderr;
+
+extern "C" fn record_first_stderr() {
+    find_pipe_id(libc::STDERR_FILENO).map(|id| FIRST_STDERR_ID.set(id));
+}
+
+fn find_pipe_id(number: RawFd) -> Option<(u64, u64)> {
+    // SAFETY: the call fails if the descriptor is closed.
+    let status = fstat(unsafe { BorrowedFd::borrow_raw(number) }).ok()?;
+    (FileType::from_raw_mode(status.st_mode) == FileType::Fifo).then_some((status.st_dev, status.st_ino))
+}
+
+fn is_first_stderr(number: RawFd) -> bool {
+    FIRST_STDERR_ID.get().is_some_and(|&id| find_pipe_id(number) == Some(id))
+}
+
+/// Duplicates the descriptor that the repeated initialization has kept, as the first one did.
+fn duplicate_first_stderr() -> io::Result<File> {
+    let mut numbers = list_descriptors(process::id())?.into_iter().map(|it| it.number);
+    let number = numbers.find(|&number| is_first_stderr(number)).ok_or_else(|| {
+        io::Error::other("a step had redirected a stream to the first stderr, of which the repeated initialization has kept no descriptor")
+    })?;
+    // SAFETY: the call fails if another thread has closed the descriptor.
+    unsafe { BorrowedFd::borrow_raw(number) }.try_clone_to_owned().map(File::from)
+}
 
 fn lock_held_files() -> MutexGuard<'static, BTreeMap<RawFd, HeldFile>> {
     HELD_FILES.lock().unwrap_or_else(PoisonError::into_inner)
@@ -115,6 +149,8 @@ pub(super) fn set_stdout_pipe(pipe: BorrowedFd) {
 fn find_unstaged_stream_name(number: RawFd) -> Option<&'static str> {
     if is_discarded_stream(number) {
         return Some(DISCARDED_STREAM);
+    } else if is_first_stderr(number) {
+        return Some(FIRST_STDERR_STREAM);
     }
     let target = fs::read_link(format!("/proc/self/fd/{number}")).ok()?;
     (target == fs::read_link(STDOUT_PIPE_PATH.get()?).ok()?).then_some(STDOUT_PIPE_STREAM)
@@ -202,7 +238,10 @@ pub(super) fn reopen_in_generation(generation: Generation, changed_names: &[u8])
         };
         let pipe_path = STDOUT_PIPE_PATH.get().filter(|_| name == STDOUT_PIPE_STREAM);
         let path = pipe_path.cloned().unwrap_or_else(|| launch_directory.join(name));
-        let replacement = File::options().append(true).create(true).open(path)?;
+        let replacement = match name == FIRST_STDERR_STREAM {
+            true => duplicate_first_stderr()?,
+            false => File::options().append(true).create(true).open(path)?,
+        };
         // SAFETY: the lock keeps the descriptor open, and `dup3` replaces it atomically.
         let result = unsafe {
             let closes_on_exec =

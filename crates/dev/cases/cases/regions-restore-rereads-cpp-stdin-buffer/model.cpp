@@ -1,0 +1,19 @@
+#include <fstream>
+
+#include "model.h"
+
+int main(int argc, char **argv) {
+    long number;
+    initialize_model(argc, argv);
+    std::ifstream input("/dev/stdin");
+    REQUIRE(input >> number);
+    value = 0;
+    for (restore_model(); step < 40; step++) {
+        checkpoint_model();
+        REQUIRE(input >> number);
+        value += number;
+    }
+    printf("%.0f\n", value);
+    MPI_Finalize();
+    return respare_finalize() < 0;
+}
