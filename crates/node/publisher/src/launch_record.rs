@@ -81,7 +81,9 @@ impl LaunchRecord {
     }
 }
 
-fn take_optional_field<T: DeserializeOwned + Default>(bytes: &mut &[u8]) -> postcard::Result<T> {
+pub(crate) fn take_optional_field<T: DeserializeOwned + Default>(
+    bytes: &mut &[u8],
+) -> postcard::Result<T> {
     if bytes.is_empty() {
         return Ok(T::default());
     }
