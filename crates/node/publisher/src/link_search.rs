@@ -1,6 +1,6 @@
 //! Finds the hard links of a published file, so that all of them can get another inode.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -23,11 +23,13 @@ pub const LINKS_DIRECTORY: &str = "links";
 /// A recovery waits for the search, which visits the whole mount if it misses a link.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Returns the links to `file` that a breadth-first search of `roots` finds within `timeout`. It enters
-/// no hidden directory of respare below a root. `find_next_root` gets the links so far, and can add a root.
+/// Returns the entries on `device` for which `is_selected` holds, as far as a breadth-first search of `roots` finds
+/// them within `timeout`. It enters no hidden directory of respare below a root. `find_next_root` gets the entries
+/// so far, and can add a root.
 fn search_links(
     roots: impl IntoIterator<Item = PathBuf>,
-    file: &Metadata,
+    device: u64,
+    is_selected: impl Fn(&Metadata) -> bool,
     timeout: Duration,
     mut find_next_root: impl FnMut(&BTreeSet<PathBuf>) -> Option<PathBuf>,
 ) -> BTreeSet<PathBuf> {
@@ -40,10 +42,10 @@ fn search_links(
     {
         // The user may lack the permission for a part of the tree.
         let Ok(metadata) = path.symlink_metadata() else { continue };
-        if is_same_file(&metadata, file) {
+        if metadata.dev() == device && is_selected(&metadata) {
             links.insert(path);
         } else if metadata.is_dir()
-            && metadata.dev() == file.dev()
+            && metadata.dev() == device
             && visited_inodes.insert(metadata.ino())
         {
             let is_hidden = |path: &PathBuf| {
@@ -62,7 +64,7 @@ pub(crate) fn count_staged_links(
     timeout: Duration,
 ) -> Result<u64> {
     let roots = directory.list_remote_stagings()?.into_iter().chain([directory.staging.clone()]);
-    Ok(search_links(roots, file, timeout, |_| None).len() as u64)
+    Ok(search_links(roots, file.dev(), |it| is_same_file(it, file), timeout, |_| None).len() as u64)
 }
 
 /// Returns the names of `file`, which was published at `path`: its private links, those below the parent of
@@ -92,10 +94,44 @@ pub(crate) fn find_published_links(
             BTreeSet::from_iter(user_links.filter_map(|link| link.canonicalize().ok()));
         ancestors.next().filter(|_| (user_links.len() as u64) < user_link_count).map(Path::to_owned)
     };
-    let mut links = search_links(roots, file, SEARCH_TIMEOUT, find_next_root);
+    let mut links = search_links(
+        roots,
+        file.dev(),
+        |it| is_same_file(it, file),
+        SEARCH_TIMEOUT,
+        find_next_root,
+    );
     // No link can be made across mounts.
     links.retain(|link| is_on_mount(link));
     Ok(links)
+}
+
+/// Returns the canonical paths of the regular files that had `old_paths`, by inode number, if `is_expected` holds for
+/// them. It searches below each ancestor of those paths on the device of the first, the nearest first, until it has all.
+pub(crate) fn find_moved_files(
+    old_paths: &BTreeMap<u64, PathBuf>,
+    is_expected: impl Fn(&Metadata) -> bool,
+) -> BTreeMap<u64, PathBuf> {
+    let find_parent = |path: &Path| path.ancestors().skip(1).find_map(|it| it.canonicalize().ok());
+    let parents = BTreeSet::from_iter(old_paths.values().filter_map(|path| find_parent(path)));
+    let Some(first_parent) = parents.first().and_then(|path| path.metadata().ok()) else {
+        return BTreeMap::new();
+    };
+    let is_selected = |file: &Metadata| {
+        file.is_file() && old_paths.contains_key(&file.ino()) && is_expected(file)
+    };
+    let mut ancestors = parents.iter().flat_map(|parent| parent.ancestors().skip(1));
+    let find_next_root = |paths: &BTreeSet<PathBuf>| {
+        ancestors.next().filter(|_| paths.len() < old_paths.len()).map(Path::to_owned)
+    };
+    let paths = search_links(
+        parents.iter().cloned(),
+        first_parent.dev(),
+        is_selected,
+        SEARCH_TIMEOUT,
+        find_next_root,
+    );
+    paths.into_iter().filter_map(|path| Some((path.symlink_metadata().ok()?.ino(), path))).collect()
 }
 
 impl PublishingLock {

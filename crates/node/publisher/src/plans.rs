@@ -4,6 +4,7 @@
 //! process that knows of the commit may rename it to `EPOCH-WORKER.sealed`. The worker renames that to
 //! `EPOCH-WORKER.verified` once it has checked the sealed content.
 
+pub(crate) mod moved_files;
 pub mod stdout;
 pub mod unconfirmed;
 pub(crate) mod unpublished;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 use respare_types::{Epoch, Generation};
 
+use self::moved_files::{BaseInodes, read_base_inodes};
 use crate::attributes::open_for_reading;
 use crate::directory::{
     OutputDirectory, generate_unique_name, is_present, list_directory, remove_file_if_present,
@@ -26,6 +28,7 @@ use crate::directory::{
 use crate::durability::sync_path_if_present;
 use crate::error::{IoContext, Result};
 use crate::journal::Journal;
+use crate::launch_record::take_optional_field;
 use crate::order::FileTime;
 use crate::publisher::retry_transient;
 use crate::record::{Batch, Change, encode};
@@ -52,6 +55,8 @@ pub struct Plan {
     pub saved_at: FileTime,
     /// The generation that has prepared it. It follows the other fields, and earlier releases omit it.
     pub generation: Option<Generation>,
+    /// They follow `generation`, and earlier releases omit them.
+    pub base_inodes: BaseInodes,
     /// Whether release 0.3.0 has written it.
     pub is_legacy: bool,
 }
@@ -154,6 +159,7 @@ fn write_plan_file(
         &batch.changes,
         &batch.journal,
         generation,
+        read_base_inodes(directory, &batch.changes),
     ));
     write_synced_file(directory, path, &bytes)
 }
@@ -204,9 +210,10 @@ pub fn list_plans(directory: &OutputDirectory) -> Result<BTreeMap<Epoch, BTreeMa
 
 fn decode_plan(bytes: &[u8], saved_at: FileTime) -> postcard::Result<Plan> {
     if let Some(bytes) = bytes.strip_prefix(FORMAT_PREFIX) {
-        let ((plan_count, previous_epoch, changes, journal), rest) =
+        let ((plan_count, previous_epoch, changes, journal), mut rest) =
             postcard::take_from_bytes(bytes)?;
-        let generation = if rest.is_empty() { None } else { postcard::from_bytes(rest)? };
+        let generation = take_optional_field(&mut rest)?;
+        let base_inodes = take_optional_field(&mut rest)?;
         return Ok(Plan {
             plan_count,
             previous_epoch,
@@ -214,6 +221,7 @@ fn decode_plan(bytes: &[u8], saved_at: FileTime) -> postcard::Result<Plan> {
             journal,
             saved_at,
             generation,
+            base_inodes,
             is_legacy: false,
         });
     }
@@ -229,6 +237,7 @@ fn decode_plan(bytes: &[u8], saved_at: FileTime) -> postcard::Result<Plan> {
         journal,
         saved_at,
         generation: None,
+        base_inodes: Vec::new(),
         is_legacy: true,
     })
 }

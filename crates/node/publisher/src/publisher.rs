@@ -28,6 +28,7 @@ use crate::late_publication::{abandon_relocated_epoch, get_abandonment_path};
 use crate::merger::StdoutPosition;
 use crate::nfs;
 use crate::order::FileTime;
+use crate::plans::moved_files::{record_moved_files, redirect_patches};
 use crate::plans::stdout::complete_logs;
 use crate::plans::{
     PlanFile, commit_plans, list_plans, mark_plan_verified, remove_plan, write_plan,
@@ -273,7 +274,7 @@ impl Publisher {
     ) -> Result<()> {
         let directory = &self.directory;
         let (mut changes, mut saved_at) = (Vec::new(), FileTime::default());
-        let (mut journal, mut is_legacy) = (Journal::default(), false);
+        let (mut journal, mut base_inodes, mut is_legacy) = (Journal::default(), Vec::new(), false);
         for file in files {
             let plan = file.read()?;
             if !file.is_verified {
@@ -283,7 +284,9 @@ impl Publisher {
             is_legacy |= plan.is_legacy;
             changes.extend(plan.changes);
             journal.merge(plan.journal);
+            base_inodes.extend(plan.base_inodes);
         }
+        redirect_patches(directory, epoch, &mut changes, &mut journal)?;
         if is_late && abandon_relocated_epoch(directory, epoch, &changes, &journal)? {
             return Ok(());
         }
@@ -299,7 +302,12 @@ impl Publisher {
             journal.duration,
         )?;
         create_publication_marker(directory)?;
-        let is_applied = writer.apply_changes(epoch, &changes, &journal)?;
+        let is_applied = match writer.apply_changes(epoch, &changes, &journal) {
+            Err(error) if !is_late => {
+                Err(record_moved_files(lock, epoch, (&changes, &journal), base_inodes, error)?)
+            }
+            result => result,
+        }?;
         remove_publication_marker(directory)?;
         if is_applied { lock.set_progress(epoch) } else { Ok(()) }
     }

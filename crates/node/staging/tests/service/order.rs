@@ -431,6 +431,31 @@ fn appender_follows_a_file_that_one_epoch_changes_and_renames() {
 }
 
 #[test]
+fn appends_follow_a_log_that_is_rotated_before_their_publication() {
+    for point_index in 0.. {
+        let mut node = Node::start();
+        let scripts = ["echo 1 > log", "echo 2 >> log; echo x > marker; echo 3 >> log"];
+        let record = seal_second_script(&mut node, scripts);
+        let directory = OutputDirectory::new(&node.output_directory, node.job_id);
+        respare_publisher::prepare_plans(&directory, 0, Generation(0), Epoch(2), &record.batches)
+            .unwrap();
+        fs::rename(directory.root.join("log"), directory.root.join("log.1")).unwrap();
+        let publish = || {
+            Publisher::new(directory.clone(), 0, None, Default::default())
+                .publish(Epoch(2), &record)
+        };
+        let crash = || Err(OutputError::Other("crashed".into()));
+        let has_crashed = run_with_fault(point_index, crash, publish).is_some();
+        publish().unwrap();
+        assert_eq!(node.read_output("log.1"), "1\n2\n3\n", "at {point_index}");
+        assert!(!directory.root.join("log").exists(), "at {point_index}");
+        if !has_crashed {
+            break;
+        }
+    }
+}
+
+#[test]
 fn line_that_is_appended_before_the_publication_of_a_rename_is_kept() {
     let mut node = Node::start();
     let record = seal_second_script(&mut node, ["echo own > log", "mv log old"]);
