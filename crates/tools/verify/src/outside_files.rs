@@ -10,7 +10,9 @@ use std::time::SystemTime;
 
 use anyhow::Context;
 use respare_publisher::claim::list_claiming_jobs;
-use respare_publisher::directory::get_capture_path;
+use respare_publisher::directory::{
+    STDOUT_DIRECTORY, find_metadata, get_capture_path, get_captured_logs_path,
+};
 use respare_staging::{Originals, remove_undo_log};
 
 use crate::{Report, RunError, Settings};
@@ -83,7 +85,14 @@ pub fn finish_capture(output_directory: &Path, settings: &Settings) -> anyhow::R
     if captured.read_dir()?.next().is_some() {
         fs::rename(captured, output_directory.join(OUTSIDE_DIRECTORY_NAME))?;
     }
-    settings.launch_copy.iter().try_for_each(|copy| copy.finish_run(output_directory))
+    settings.launch_copy.iter().try_for_each(|copy| copy.finish_run(output_directory))?;
+    let logs = get_captured_logs_path(output_directory);
+    if find_metadata(&logs)?.is_some() {
+        let is_taken = find_metadata(&output_directory.join(STDOUT_DIRECTORY))?.is_some();
+        let name = if is_taken { "(stdout)" } else { STDOUT_DIRECTORY };
+        fs::rename(logs, output_directory.join(name))?;
+    }
+    Ok(())
 }
 
 pub struct WriteLog {
