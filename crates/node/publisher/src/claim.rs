@@ -98,7 +98,7 @@ pub(crate) fn create_staging(directory: &OutputDirectory) -> Result<()> {
     // `.respare` can be older than the user's layout, which new working copies inherit from here.
     copy_default_layout(&directory.root, &directory.staging).context("inspect", &directory.root)?;
     // The logs in a separate output directory are results, and get the user's usual modes.
-    let logs = &directory.state_root.join(STDOUT_DIRECTORY);
+    let logs = &directory.get_logs_path();
     match directory.root == directory.state_root {
         true => {
             directory.share_staging()?;

@@ -84,12 +84,31 @@ impl OutputDirectory {
         self.state_root.join(HIDDEN_DIRECTORY).join(name)
     }
 
+    /// Returns the directory with the ranks' logs.
+    pub fn get_logs_path(&self) -> PathBuf {
+        match self.is_captured() {
+            true => get_captured_logs_path(&self.state_root),
+            false => self.state_root.join(STDOUT_DIRECTORY),
+        }
+    }
+
+    fn is_captured(&self) -> bool {
+        self.outside_root != Path::new("/")
+    }
+
     /// Fails if respare itself writes `name`.
     pub fn check_not_reserved(&self, name: &OutputName) -> Result<()> {
-        match self.root != self.state_root && name.as_path().starts_with(STDOUT_DIRECTORY) {
-            true => Ok(()),
-            false => name.check_not_reserved(),
+        if !name.as_path().starts_with(STDOUT_DIRECTORY) {
+            return name.check_not_reserved();
+        } else if self.root != self.state_root || self.is_captured() {
+            return Ok(());
         }
+        // A plain run would get no error, so the program may ignore one.
+        Err(OutputError::Unprotected(format!(
+            "the program writes \"{name}\", but {} holds the ranks' logs; choose another name, or omit \
+             --output-directory",
+            self.get_logs_path().display()
+        )))
     }
 
     pub fn get_finished_path(&self) -> PathBuf {
@@ -174,6 +193,11 @@ pub fn get_staging_path(path: &Path, job_id: JobId) -> PathBuf {
 /// publishes outside names below it, and only reads the files that they name.
 pub fn get_capture_path(path: &Path) -> PathBuf {
     path.join(HIDDEN_DIRECTORY).join("captured")
+}
+
+/// Returns where such a job keeps the ranks' logs, so that the program can use the name [`STDOUT_DIRECTORY`].
+pub fn get_captured_logs_path(path: &Path) -> PathBuf {
+    path.join(HIDDEN_DIRECTORY).join(STDOUT_DIRECTORY)
 }
 
 /// Returns the launch directory if `path` is a job directory.

@@ -15,8 +15,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use crate::directory::{
-    OutputDirectory, STDOUT_DIRECTORY, find_metadata, generate_unique_name, list_directory,
-    remove_tree_if_present,
+    OutputDirectory, find_metadata, generate_unique_name, list_directory, remove_tree_if_present,
 };
 use crate::error::{IoContext, IoTolerance, Result};
 use crate::nfs;
@@ -58,7 +57,7 @@ pub fn replace_log(directory: &OutputDirectory, copy: &Path, path: &Path) -> Res
 pub(crate) fn complete_log_replacements(directory: &OutputDirectory) -> Result<()> {
     for state in list_directory(&directory.staging.join(LOGS_DIRECTORY))? {
         let copy = state.with_extension("log");
-        let logs = directory.state_root.join(STDOUT_DIRECTORY);
+        let logs = directory.get_logs_path();
         let path = logs.join(copy.file_name().unwrap_or_default());
         if state.extension() == Some(STATE_EXTENSION.as_ref())
             && find_metadata(&state.join(FINISHED_NAME))?.is_none()

@@ -15,8 +15,8 @@ use respare_types::{Epoch, Rank};
 use crate::attributes::copy_file;
 use crate::claim::{list_claiming_jobs, read_complete_outcome};
 use crate::directory::{
-    OutputDirectory, STDOUT_DIRECTORY, find_metadata, generate_unique_name, get_log_name,
-    read_number_marker, remove_file_if_present,
+    OutputDirectory, find_metadata, generate_unique_name, get_log_name, read_number_marker,
+    remove_file_if_present,
 };
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::last_stdout::EpochStage;
@@ -66,7 +66,7 @@ pub fn has_queued_stdout() -> bool {
 }
 
 pub fn get_log_path(directory: &OutputDirectory, rank: Rank) -> PathBuf {
-    directory.state_root.join(STDOUT_DIRECTORY).join(get_log_name(rank))
+    directory.get_logs_path().join(get_log_name(rank))
 }
 
 /// Returns the offset in the rank's log at which this job's text begins.
