@@ -19,6 +19,7 @@ use crate::directory::{
     remove_generations, remove_tree_if_present, rename_path, report_damage,
 };
 use crate::directory_attributes::apply_directory_attributes;
+use crate::displaced_files::has_unfinished_displacements;
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::file_layout::copy_default_layout;
 use crate::file_system::{check_operations, check_sharing};
@@ -31,7 +32,7 @@ use crate::plans::list_plans;
 use crate::plans::unconfirmed::{commit_unconfirmed_epochs, list_unconfirmed_epochs};
 use crate::plans::unpublished::keep_unpublished_epochs;
 use crate::publication_marker::remove_publication_marker;
-use crate::publisher::{complete_publication, has_pending_plans};
+use crate::publisher::{complete_displaced_files, complete_publication, has_pending_plans};
 use crate::publishing_lock::LOCK_DIRECTORY;
 use crate::remote::{list_linked_stagings, remove_remote_stagings};
 
@@ -190,6 +191,9 @@ fn secure_saved_epochs(directory: &OutputDirectory, outcome: &Outcome) -> Result
         }
     };
     tolerate_final_error(complete_publication(directory))?;
+    if !outcome.has_complete_output() {
+        tolerate_final_error(complete_displaced_files(directory))?;
+    }
     tolerate_final_error(keep_unpublished_epochs(directory))
 }
 
@@ -283,16 +287,20 @@ pub fn complete_last_publication(path: &Path) -> Result<()> {
     let Some(Claim { job_id, .. }) = read_claims(path)?.pop() else { return Ok(()) };
     let directory = OutputDirectory::new(path, job_id);
     let complete = || {
-        if list_plans(&directory)?.is_empty() && list_unconfirmed_epochs(&directory)?.is_empty()
+        if list_plans(&directory)?.is_empty()
+            && list_unconfirmed_epochs(&directory)?.is_empty()
+            && !has_unfinished_displacements(&directory)?
             || has_live_agents(path, job_id, AGENT_EXIT_TIMEOUT)?
         {
             return Ok(());
         }
         // Its hosts may only be cut off, and then roll back to the saved epoch.
-        if !may_be_suspended(path, job_id)? {
-            commit_unconfirmed_epochs(&directory)?;
+        if may_be_suspended(path, job_id)? {
+            return complete_publication(&directory);
         }
-        complete_publication(&directory)
+        commit_unconfirmed_epochs(&directory)?;
+        complete_publication(&directory)?;
+        complete_displaced_files(&directory)
     };
     // A job that ends meanwhile removes its directory.
     complete().or_else(|error| if is_absent(&directory.staging) { Ok(()) } else { Err(error) })

@@ -157,6 +157,19 @@ pub(crate) fn has_displaced_files(directory: &OutputDirectory) -> Result<bool> {
     Ok(find_metadata(&get_entries_path(directory))?.is_some())
 }
 
+fn get_finished_marker_path(directory: &OutputDirectory) -> PathBuf {
+    get_entries_path(directory).with_extension("finished")
+}
+
+pub(crate) fn has_unfinished_displacements(directory: &OutputDirectory) -> Result<bool> {
+    Ok(has_displaced_files(directory)?
+        && read_marker(&get_finished_marker_path(directory))?.is_none())
+}
+
+pub(crate) fn mark_displacements_finished(directory: &OutputDirectory) -> Result<()> {
+    directory.create_marker(DISPLACED_DIRECTORY.as_ref(), &get_finished_marker_path(directory))
+}
+
 /// Gives the copy at `name` to the other hard links of the files that were displaced from `name`.
 pub(crate) fn relink_displaced_files(lock: &PublishingLock, name: &OutputName) -> Result<()> {
     let (files, path) =

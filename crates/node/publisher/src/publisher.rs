@@ -20,7 +20,10 @@ use crate::change_writer::ChangeWriter;
 use crate::directory::{
     OutputDirectory, find_metadata, is_absent, is_present, remove_file_if_present,
 };
-use crate::displaced_files::{check_displaced_files, has_displaced_files};
+use crate::displaced_files::{
+    check_displaced_files, has_displaced_files, has_unfinished_displacements,
+    mark_displacements_finished,
+};
 use crate::error::{OutputError, Result};
 use crate::journal::Journal;
 use crate::late_conflict::check_late_conflict;
@@ -350,6 +353,22 @@ fn publish_stored_plans(directory: &OutputDirectory, is_late: bool) -> Result<()
     let result = result.and_then(|()| complete_logs(directory));
     // Another caller has completed it, and has ended the job.
     result.or_else(|error| if is_absent(&directory.staging) { Ok(()) } else { Err(error) })
+}
+
+/// Does for the displaced files of a job that has stopped early what its last epoch would have done. Only the first
+/// call has an effect, since the user can change those files afterwards.
+pub(crate) fn complete_displaced_files(directory: &OutputDirectory) -> Result<()> {
+    if !has_unfinished_displacements(directory)? {
+        return Ok(());
+    }
+    let mut publisher = Publisher::new(directory.clone(), 0, None, Arc::default());
+    match publisher.finish_displaced_files() {
+        Err(error) if error.is_outage() => Err(error),
+        result => {
+            result.unwrap_or_else(|error| tracing::warn!("{error}"));
+            mark_displacements_finished(directory)
+        }
+    }
 }
 
 /// Returns whether the files of a saved epoch may be changing.

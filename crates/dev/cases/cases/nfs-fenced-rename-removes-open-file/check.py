@@ -2,6 +2,7 @@
 
 pause: the agent is stopped before its call, and another user reads the file.
 partition: the host is cut off as it sends its next RENAME request (NFS 3), and the job's user reads the file.
+foreign: likewise, but another user reads the file.
 retention: likewise, but the rank reads the file, which it may not link.
 """
 
@@ -27,7 +28,7 @@ def wait_for_stopped_host(job):
 
 
 def start_reader(host, variant):
-    prefix = host.get_root_prefix() if variant == "pause" else host.get_user_prefix("/")
+    prefix = host.get_root_prefix() if variant in ("pause", "foreign") else host.get_user_prefix("/")
     script = f"exec 3< {nfs_site.MOUNT_DIRECTORY}/{variant}/pointer; echo; read line"
     reader = subprocess.Popen([*prefix, "sh", "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert reader.stdout.readline(), "the reader cannot open the file"
