@@ -603,7 +603,8 @@ impl<'a> ChangeWriter<'a> {
                 }
                 None => extended.apply(temporary),
             });
-        result.context("create", &self.directory.get_published_path(name))
+        result.context("create", &self.directory.get_published_path(name))?;
+        self.lock.record_directory_inode(name, temporary)
     }
 
     /// Creates the published directory `name` and its ancestors, and refuses symbolic links.

@@ -5,7 +5,7 @@
 //! |---|---|
 //! | A job takes and releases the directory | `claim`, `liveness`, `voter_addresses`, `completion`, `file_system`, `group_access`, `last_message` |
 //! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `patch_writer`, `sealed_content`, `durability`, `progress`, `rename_records`, `directory_attributes`, `input_permissions`, `foreign_groups`, `group_sources`, `identity`, `identity_tables`, `publishing_lock`, `replacement`, `open_paths`, `remote`, `retention` |
-//! | Other writers lose nothing | `revision`, `other_writers`, `appends`, `displaced_files`, `fenced_publisher`, `late_publication`, `exclusive_names`, `outside_directory_changes` |
+//! | Other writers lose nothing | `revision`, `other_writers`, `appends`, `displaced_files`, `fenced_publisher`, `late_publication`, `exclusive_names`, `directory_inodes`, `outside_directory_changes` |
 //! | Every version of a file is shown in order | `journal`, `versions`, `replay`, `replay_writer`, `version_content` |
 //! | Stdout is published | `stdout_publisher`, `merger`, `last_stdout`, `log_replacement`, `spool`, `blocking_writer` |
 //! | File operations that all hosts see alike | `directory`, `long_markers`, `attributes`, `extended_attributes`, `file_copy`, `holes`, `file_layout`, `nfs`, `change_time`, `shared_log` |
@@ -21,6 +21,7 @@ mod copied_publication;
 pub mod deferred_locks;
 pub mod directory;
 mod directory_attributes;
+pub mod directory_inodes;
 mod displaced_files;
 pub mod durability;
 pub mod error;

@@ -34,7 +34,7 @@ use crate::workspace::Workspace;
 const LOG_DIRECTORY: &str = "renames";
 
 /// The major and minor device number, and the inode number.
-type DirectoryId = (u32, u32, u64);
+pub type DirectoryId = (u32, u32, u64);
 
 struct MovedDirectory {
     name: OutputName,
@@ -55,16 +55,22 @@ pub struct DirectoryHandles {
 }
 
 /// Returns `None` if `link` leads to no directory, or its process has closed it. Asks no file server.
-fn find_directory_id(link: &Path) -> Option<DirectoryId> {
+pub fn find_directory_id(link: &Path) -> Option<DirectoryId> {
     let status =
         statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE | StatxFlags::INO).ok()?;
     let is_directory = FileType::from_raw_mode(status.stx_mode.into()).is_dir();
     is_directory.then_some((status.stx_dev_major, status.stx_dev_minor, status.stx_ino))
 }
 
-fn get_handle_link(process_id: u32, descriptor: Option<u32>) -> PathBuf {
+pub fn get_handle_link(process_id: u32, descriptor: Option<u32>) -> PathBuf {
     let name = descriptor.map_or("cwd".into(), |number| format!("fd/{number}"));
     format!("/proc/{process_id}/{name}").into()
+}
+
+/// Returns the new name of `name` if it is `source` or below that.
+fn apply_rename(name: &OutputName, source: &OutputName, target: &OutputName) -> Option<OutputName> {
+    let rest = name.as_path().strip_prefix(source.as_path()).ok()?;
+    OutputName::from_path(&target.as_path().join(rest))
 }
 
 impl DirectoryHandles {
@@ -109,7 +115,7 @@ impl Workspace {
     }
 
     /// Lists the directories that the processes of `clients` hold, each with a link in `/proc`.
-    fn list_held_directories<'a>(
+    pub fn list_held_directories<'a>(
         &self,
         clients: impl Iterator<Item = &'a Client>,
     ) -> HashMap<DirectoryId, PathBuf> {
@@ -124,17 +130,19 @@ impl Workspace {
         links.into_iter().filter_map(|link| Some((find_directory_id(&link)?, link))).collect()
     }
 
+    /// Returns whether `path` starts in a directory that can have been renamed.
+    pub fn has_directory_handle(&self, path: &ProgramPath) -> bool {
+        !path.base.is_empty() && path.base != self.get_launch_directory().as_os_str().as_bytes()
+    }
+
     /// Returns whether `call` can give a process a handle, or use one that the job can have renamed.
     pub fn concerns_directory_handle(&self, call: &PathCall) -> bool {
-        let launch_directory = self.get_launch_directory().as_os_str().as_bytes();
-        let has_handle =
-            |path: &ProgramPath| !path.base.is_empty() && path.base != launch_directory;
-        has_handle(call.get_path().0)
+        self.has_directory_handle(call.get_path().0)
             || match call {
                 PathCall::Open { flags, .. } => !is_write_open(*flags as i32),
                 PathCall::ChangeDirectory { .. } => true,
                 PathCall::Rename { source, .. } | PathCall::Link { source, .. } => {
-                    has_handle(source)
+                    self.has_directory_handle(source)
                 }
                 _ => false,
             }
@@ -153,6 +161,7 @@ impl Workspace {
             for (id, link) in self.list_held_directories(clients.values()) {
                 self.move_handle(id, &link, &source, &target)?;
             }
+            self.held_directories.apply_rename(|name| apply_rename(name, &source, &target));
             self.directory_handles.next_index += 1;
         }
     }
@@ -164,10 +173,7 @@ impl Workspace {
         source: &OutputName,
         target: &OutputName,
     ) -> Result<()> {
-        let rename = |name: &OutputName| {
-            let rest = name.as_path().strip_prefix(source.as_path()).ok()?;
-            OutputName::from_path(&target.as_path().join(rest))
-        };
+        let rename = |name: &OutputName| apply_rename(name, source, target);
         if let Some(name) = self.directory_handles.find_new_name(link) {
             let name = rename(name).unwrap_or_else(|| name.clone());
             self.directory_handles
@@ -196,14 +202,15 @@ impl Workspace {
         Ok(())
     }
 
-    /// Returns the current path of the directory in which the calling process starts `path`, if the job
-    /// has renamed that directory.
+    /// Returns the current path of the directory in which the calling process starts `path`, if that
+    /// directory has been renamed.
     pub fn find_moved_base(&self, path: &ProgramPath) -> Option<PathBuf> {
         if path.base.is_empty() {
             return None;
         }
         let link = get_handle_link(self.journal_writer.process_id, path.base_descriptor);
-        let name = self.directory_handles.find_new_name(&link)?;
+        let name = self.held_directories.find_new_name(&link);
+        let name = name.or_else(|| self.directory_handles.find_new_name(&link))?;
         Some(self.get_launch_directory().join(name.as_path()))
     }
 

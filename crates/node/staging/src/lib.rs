@@ -25,6 +25,7 @@ mod directory_transfers;
 mod disk_space;
 mod file_locks;
 mod hard_links;
+mod held_directories;
 mod held_orphans;
 mod histories;
 mod identities;

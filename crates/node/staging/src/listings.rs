@@ -201,6 +201,11 @@ impl Workspace {
             self.listings.release_roots(&directory)?;
         }
         let get_view = |root: &Path| PathBuf::from_iter(root.join(name.to_staged_path()).iter());
+        if let Some(root) = self.listings.current_roots.get(&key)
+            && self.is_handle_outdated(&get_view(root), name)?
+        {
+            self.listings.current_roots.remove(&key);
+        }
         // The kernel lists nothing through a descriptor with `O_PATH`.
         let entries =
             (flags & libc::O_PATH == 0).then(|| self.list_view_entries(name, hides_inputs));
@@ -226,7 +231,7 @@ impl Workspace {
         listings.requested_roots.insert(self.journal_writer.process_id, root.clone());
         listings.current_roots.extend((!is_private).then_some((key, root)));
         listings.new_inode_count += result.context("create the entries of", &view)?;
-        Ok(view)
+        self.record_held_directory(&view, name).map(|()| view)
     }
 
     /// Call it at the end of a round, in which no rank of an earlier generation uses files.

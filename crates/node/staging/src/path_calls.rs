@@ -182,7 +182,8 @@ impl Workspace {
                 Ok(Reply::Done)
             }
             (PathCall::ChangeDirectory { .. }, Some(entry)) if entry.metadata.is_dir() => {
-                self.choose_current_directory(name).map(reply_with_path)
+                let path = self.choose_current_directory(name)?;
+                self.record_held_directory(&path, name).map(|()| reply_with_path(path))
             }
             (_, Some(_)) if name.is_root() && !name.is_outside() => {
                 let reply = self.inspect_launch_attributes(is_in_output_directory)?;
@@ -435,7 +436,9 @@ impl Workspace {
         if input.canonicalize().is_ok_and(|canonical| canonical == input)
             && input.is_dir()
             && self.directory_handles.find_new_name(&input).is_none()
-            && self.read_whiteout(name)?.is_none()
+            && (self.read_whiteout(name)?.is_none()
+                || self.is_directory_published(name)?
+                    && self.is_handle_outdated(&self.get_staged_path(name), name)?)
         {
             return Ok(input);
         }

@@ -85,6 +85,18 @@ impl Workspace {
             || read_marker(&self.get_marker_path(name, UNSEALED_MODE_SUFFIX))?.is_some())
     }
 
+    /// Returns whether the job has published its last creation, removal or change of the directory `name`.
+    pub fn is_directory_published(&self, name: &OutputName) -> Result<bool> {
+        if self.find_staged(name)?.is_none() {
+            return Ok(self.read_whiteout(name)?.is_none());
+        }
+        Ok(match read_number_marker(&self.get_marker_path(name, PUBLISHED_SUFFIX))? {
+            Some(0) => true,
+            Some(epoch) => PublishingLock::peek_progress(&self.directory)? >= Epoch(epoch),
+            None => false,
+        })
+    }
+
     /// Returns an ancestor of `names` that was published as a directory, and is now another kind of entry.
     pub fn find_replaced_ancestor<'a>(
         &self,

@@ -615,6 +615,10 @@ impl Server {
         }
         client.add_process(call.process_id);
         let awaits_record = timeline.awaits_record();
+        let resumed_seal = timeline.record.as_ref().map(|record| record.generation);
+        let resumed_seal = resumed_seal
+            .zip(timeline.resumed_epoch)
+            .filter(|_| is_current && is_reinitializing && !must_wait);
         let workspace = old_workspace.as_mut().unwrap_or(&mut timeline.workspace);
         workspace.journal_writer.process_id = call.process_id;
         workspace.initialization.select_view(Some((client, call.process_id)));
@@ -773,9 +777,13 @@ impl Server {
             // A call that concerns no staged name does not wait for a round.
             Operation::Path(path_call) => {
                 let temporary_paths = &client.unstaged_files.temporary_paths;
-                let redirected_call = workspace
+                let mut redirected_call = workspace
                     .redirect_output_path(path_call, must_wait)?
                     .or(workspace.redirect_orphan_path(path_call, must_wait)?);
+                workspace.follow_outside_renames(path_call)?;
+                if let Some(seal) = resumed_seal.filter(|_| redirected_call.is_none()) {
+                    redirected_call = workspace.redirect_restored_directory(path_call, seal)?;
+                }
                 let path_call = redirected_call.as_ref().unwrap_or(path_call);
                 let mut located =
                     workspace.locate_call(path_call, !must_wait).map_err(refuse_old_lock)?;

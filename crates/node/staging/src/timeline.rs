@@ -265,6 +265,7 @@ impl Timeline {
             }
             add_usage(&mut usages, name.clone(), Usage { access, history, ..Usage::default() });
         }
+        self.workspace.check_held_directories()?;
         self.workspace.mark_unsealed_copies(&mut usages)?;
         // The round can be cancelled, and a mapping can end before the next one.
         self.workspace
@@ -345,6 +346,8 @@ impl Timeline {
                 self.changed_blocks = Some(ChangedBlocks::new());
                 if let Round::Seal(epoch) = round {
                     self.workspace.seal_imports(Some(epoch))?;
+                    let seal = (self.generation, epoch);
+                    self.workspace.seal_held_directories(clients, seal, self.published_epoch)?;
                     self.finish_seal(epoch, clients)
                 } else {
                     self.workspace.seal_imports(None)?;

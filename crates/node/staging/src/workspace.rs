@@ -52,6 +52,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::directory_handles::DirectoryHandles;
+use crate::held_directories::HeldDirectories;
 use crate::histories::Histories;
 use crate::imports::Imports;
 use crate::initialization::Initialization;
@@ -134,6 +135,7 @@ pub struct Workspace {
     pub held_orphans: BTreeSet<u64>,
     pub removed_links: Vec<RemovedLink>,
     pub directory_handles: DirectoryHandles,
+    pub held_directories: HeldDirectories,
     pub listings: Listings,
     pub held_locks: Mutex<BTreeSet<PathBuf>>,
     /// `None` in a generation that has ended.
@@ -168,6 +170,7 @@ impl Workspace {
             unchanged_copies: Mutex::default(),
             renamed_inputs: Mutex::default(),
             directory_handles: DirectoryHandles::default(),
+            held_directories: HeldDirectories::default(),
             listings: Listings::default(),
             held_locks: Mutex::default(),
             imports: None,

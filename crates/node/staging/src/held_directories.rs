@@ -1,0 +1,344 @@
+//! Lets working directories and directory descriptors follow another process's rename.
+//!
+//! The kernel knows such a *handle* as a working copy or a view, which keeps the old name. So each handle that a
+//! call returns is recorded, by the kernel's inode, with the published directory for which it stands.
+//!
+//! An image has only the name of a handle. The marker `held-directories/KEY-GENERATION-EPOCH-WORKER` therefore has
+//! the [`DirectoryVersion`] that was held under a name at that seal.
+
+use std::collections::{HashMap, VecDeque};
+use std::ffi::OsStr;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use respare_output_client::open_files::HIDDEN_DIRECTORY;
+use respare_output_client::protocol::{PathCall, ProgramPath};
+use respare_publisher::directory::remove_file_if_present;
+use respare_publisher::directory_inodes::{DirectoryVersion, InodeId};
+use respare_publisher::error::{OutputError, Result};
+use respare_publisher::name::OutputName;
+use respare_types::{Epoch, Generation};
+
+use crate::directory_handles::{DirectoryId, find_directory_id, get_handle_link};
+use crate::path_calls::{is_change, is_write_open};
+use crate::timeline::Clients;
+use crate::workspace::Workspace;
+
+const MARKERS_DIRECTORY: &str = "held-directories";
+/// All calls of this worker wait for a search, which lasts this long if the directory has been removed.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+struct HeldDirectory {
+    name: OutputName,
+    version: DirectoryVersion,
+    /// Whether the job has assigned the identity, so that only its own removal of `name` ends that.
+    has_job_identity: bool,
+    /// Whether another process has renamed it, so that `name` replaces the kernel's path.
+    is_renamed: bool,
+    /// Whether a search has failed. Calls then use `name`.
+    is_lost: bool,
+    /// Whether a call that starts there has changed an entry since the last seal.
+    has_changes: bool,
+}
+
+#[derive(Default)]
+pub struct HeldDirectories {
+    by_id: HashMap<DirectoryId, HeldDirectory>,
+    /// The old name of a renamed directory, below which unsealed changes lie.
+    outdated_name: Option<OutputName>,
+    /// Those that this worker has created in this generation.
+    markers: Vec<(Epoch, PathBuf)>,
+    /// The results of the searches for a restore.
+    restored_names: HashMap<OutputName, Option<OutputName>>,
+}
+
+impl HeldDirectories {
+    /// Returns the name that another process has given to the directory to which `link` leads.
+    pub fn find_new_name(&self, link: &Path) -> Option<&OutputName> {
+        if !self.by_id.values().any(|held| held.is_renamed) {
+            return None;
+        }
+        let held = self.by_id.get(&find_directory_id(link)?)?;
+        held.is_renamed.then_some(&held.name)
+    }
+
+    /// Applies a rename by the job, which publishes a new inode. `rename` returns the new name, if any.
+    pub fn apply_rename(&mut self, rename: impl Fn(&OutputName) -> Option<OutputName>) {
+        for held in self.by_id.values_mut() {
+            if let Some(name) = rename(&held.name) {
+                (held.name, held.version.inode, held.has_job_identity) = (name, None, true);
+            }
+        }
+    }
+}
+
+/// Searches for the directory with `inode`, which was at `path`: where a rename of it or of an ancestor within the
+/// same parent has left it, and then, if `is_recursive`, below each ancestor on its file system.
+fn search_directory(path: &Path, inode: InodeId, is_recursive: bool) -> Option<PathBuf> {
+    let deadline = Instant::now() + SEARCH_TIMEOUT;
+    let has_inode = |path: &Path| {
+        let metadata = path.symlink_metadata().ok().filter(|it| it.ino() == inode.number);
+        metadata.and_then(|metadata| InodeId::read(path, &metadata)) == Some(inode)
+    };
+    // The user may lack the permission for a part of the tree.
+    let list_subdirectories = |directory: &Path| {
+        let entries = directory.read_dir().into_iter().flatten().flatten();
+        entries.take_while(move |_| Instant::now() < deadline).filter(|entry| {
+            entry.file_type().is_ok_and(|it| it.is_dir())
+                && !entry.file_name().as_bytes().starts_with(HIDDEN_DIRECTORY.as_bytes())
+        })
+    };
+    let find_device = |path: &Path| path.symlink_metadata().ok().map(|it| it.dev());
+    let ancestors = path.ancestors().skip(1).skip_while(|it| !it.is_dir());
+    let device = ancestors.clone().next().and_then(find_device);
+    let ancestors = Vec::from_iter(ancestors.take_while(|it| find_device(it) == device));
+    for ancestor in &ancestors {
+        let rest = path.strip_prefix(ancestor).ok()?.iter().skip(1);
+        let mut paths = list_subdirectories(ancestor)
+            .map(|entry| rest.clone().fold(entry.path(), |path, name| path.join(name)));
+        if let Some(path) = paths.find(|path| has_inode(path)) {
+            return path.canonicalize().ok();
+        }
+    }
+    for (index, ancestor) in ancestors.iter().enumerate().filter(|_| is_recursive) {
+        let searched_tree = index.checked_sub(1).map(|index| ancestors[index]);
+        let mut queue = VecDeque::from([ancestor.to_path_buf()]);
+        while let Some(directory) = queue.pop_front().filter(|_| Instant::now() < deadline) {
+            if Some(&*directory) == searched_tree || find_device(&directory) != device {
+                continue;
+            }
+            for entry in list_subdirectories(&directory) {
+                if entry.ino() == inode.number && has_inode(&entry.path()) {
+                    return entry.path().canonicalize().ok();
+                }
+                queue.push_back(entry.path());
+            }
+        }
+    }
+    None
+}
+
+impl Workspace {
+    /// In a separate output directory, a rename moves only a part of what the program sees.
+    fn is_published_in_place(&self, name: &OutputName) -> bool {
+        !name.is_root()
+            && self.is_shared_file_system
+            && self.directory.get_published_path(name)
+                == self.get_launch_directory().join(name.as_path())
+    }
+
+    /// Returns the identity that this job has given to `name`.
+    fn find_job_identity(&self, name: &OutputName) -> Result<Option<u64>> {
+        Ok(match self.has_new_identity(name)? {
+            true => Some(self.assign_identity(name)?.inode),
+            false => self.directory.read_published_identity(name)?.map(|it| it.inode),
+        })
+    }
+
+    fn describe_directory(&self, name: &OutputName) -> Result<HeldDirectory> {
+        let identity = self.assign_identity(name)?.inode;
+        let inode = match self.is_directory_published(name)? {
+            true => self.directory.find_published_inode(name)?,
+            false => None,
+        };
+        Ok(HeldDirectory {
+            name: name.clone(),
+            version: DirectoryVersion { identity, inode },
+            has_job_identity: self.find_job_identity(name)?.is_some(),
+            is_renamed: false,
+            is_lost: false,
+            has_changes: false,
+        })
+    }
+
+    /// Gives `version` of `name` its inode, once the publisher has created that.
+    fn complete_version(&self, name: &OutputName, version: &mut DirectoryVersion) -> Result<()> {
+        // After a rename and its reversal, the marker is outdated until that is published.
+        if version.inode.is_none()
+            && (self.is_directory_published(name)?
+                || self.find_job_identity(name)? != Some(version.identity))
+        {
+            version.inode = self.directory.read_created_inode(name, version.identity)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether a process can hold `path` as another directory than the one that is now `name`.
+    pub fn is_handle_outdated(&self, path: &Path, name: &OutputName) -> Result<bool> {
+        let held = find_directory_id(path).and_then(|id| self.held_directories.by_id.get(&id));
+        let Some(held) = held else { return Ok(false) };
+        let (mut version, current) = (held.version, self.describe_directory(name)?.version);
+        self.complete_version(&held.name, &mut version)?;
+        Ok(held.name != *name
+            || version.identity != current.identity
+            || version.inode.zip(current.inode).is_some_and(|(old, new)| old != new))
+    }
+
+    /// Call it before a reply with `path`, which the process will hold as the directory `name`.
+    pub fn record_held_directory(&mut self, path: &Path, name: &OutputName) -> Result<()> {
+        let Some(id) = find_directory_id(path).filter(|_| self.is_published_in_place(name)) else {
+            return Ok(());
+        };
+        let mut held = self.describe_directory(name)?;
+        if let Some(old) = self.held_directories.by_id.get(&id).filter(|old| old.name == *name) {
+            held.has_changes = old.has_changes;
+            if old.version.identity == held.version.identity {
+                held.version.inode = held.version.inode.or(old.version.inode);
+            }
+        }
+        self.held_directories.by_id.insert(id, held);
+        Ok(())
+    }
+
+    /// Returns the present name of the directory with `inode`, which has lost the published `name`.
+    fn search_new_name(
+        &self,
+        name: &OutputName,
+        inode: InodeId,
+        is_recursive: bool,
+    ) -> Option<OutputName> {
+        let path = self.directory.get_published_path(name);
+        self.find_kernel_path_name(&search_directory(&path, inode, is_recursive)?)
+    }
+
+    /// Gives the handle `id` the name that its published directory has now.
+    fn follow_outside_rename(&mut self, id: DirectoryId) -> Result<()> {
+        let held = self.held_directories.by_id.get(&id).filter(|held| !held.is_lost);
+        let Some(mut held) = held.cloned() else { return Ok(()) };
+        self.complete_version(&held.name, &mut held.version)?;
+        if let Some(inode) = held.version.inode
+            && self.directory.find_published_inode(&held.name)? != Some(inode)
+        {
+            let identity = self.find_job_identity(&held.name)?;
+            let is_removed_by_job =
+                identity.map_or(held.has_job_identity, |it| it != held.version.identity);
+            match self.search_new_name(&held.name, inode, !is_removed_by_job) {
+                Some(name) if name == held.name => {}
+                Some(name) => {
+                    let old_name = held.has_changes.then_some(held.name);
+                    let outdated_name = &mut self.held_directories.outdated_name;
+                    *outdated_name = outdated_name.take().or(old_name);
+                    held = HeldDirectory { is_renamed: true, ..self.describe_directory(&name)? };
+                    held.version.inode = Some(inode);
+                }
+                None => held.is_lost = true,
+            }
+        }
+        self.held_directories.by_id.insert(id, held);
+        Ok(())
+    }
+
+    /// Call it before `call` is located.
+    pub fn follow_outside_renames(&mut self, call: &PathCall) -> Result<()> {
+        let source = match call {
+            PathCall::Rename { source, .. } | PathCall::Link { source, .. } => Some(source),
+            _ => None,
+        };
+        for path in source.into_iter().chain([call.get_path().0]) {
+            if self.held_directories.by_id.is_empty() || !self.has_directory_handle(path) {
+                continue;
+            }
+            let link = get_handle_link(self.journal_writer.process_id, path.base_descriptor);
+            let Some(id) = find_directory_id(&link) else { continue };
+            self.follow_outside_rename(id)?;
+            let held = self.held_directories.by_id.entry(id);
+            held.and_modify(|held| held.has_changes |= is_change(call));
+        }
+        Ok(())
+    }
+
+    /// Fails if a seal would publish changes under the old name of a held directory.
+    pub fn check_held_directories(&mut self) -> Result<()> {
+        let changed = self.held_directories.by_id.iter().filter(|(_, held)| held.has_changes);
+        for id in Vec::from_iter(changed.map(|(&id, _)| id)) {
+            self.follow_outside_rename(id)?;
+        }
+        let Some(name) = &self.held_directories.outdated_name else { return Ok(()) };
+        Err(OutputError::Outdated(format!(
+            "another process has renamed the directory {}, which has unpublished changes",
+            self.directory.get_published_path(name).display()
+        )))
+    }
+
+    fn get_held_directory_marker_path(
+        &self,
+        name: &OutputName,
+        generation: Generation,
+        epoch: Epoch,
+    ) -> PathBuf {
+        let file_name = format!("{}-{generation}-{epoch}-{}", name.compute_key(), self.worker_index);
+        self.directory.staging.join(MARKERS_DIRECTORY).join(file_name)
+    }
+
+    /// Forgets the handles that `clients` no longer hold, and saves the others for a restore of `epoch`.
+    pub fn seal_held_directories(
+        &mut self,
+        clients: &Clients,
+        (generation, epoch): (Generation, Epoch),
+        published_epoch: Epoch,
+    ) -> Result<()> {
+        let markers = self.held_directories.markers.extract_if(.., |it| it.0 < published_epoch);
+        Vec::from_iter(markers).iter().try_for_each(|(_, path)| remove_file_if_present(path))?;
+        if self.held_directories.by_id.is_empty() {
+            return Ok(());
+        }
+        let links = self.list_held_directories(clients.values());
+        let mut by_id = std::mem::take(&mut self.held_directories.by_id);
+        by_id.retain(|id, _| links.contains_key(id));
+        let mut versions = HashMap::<_, Option<_>>::new();
+        for held in by_id.values_mut().filter(|held| !held.is_lost) {
+            held.has_changes = false;
+            self.complete_version(&held.name, &mut held.version)?;
+            // A restore cannot tell two directories with one name apart.
+            let version = versions.entry(held.name.clone()).or_insert(Some(held.version));
+            version.take_if(|version| version.identity != held.version.identity);
+        }
+        self.held_directories.by_id = by_id;
+        for (name, version) in versions.into_iter().filter_map(|(name, it)| Some((name, it?))) {
+            let marker = self.get_held_directory_marker_path(&name, generation, epoch);
+            self.create_marker(&marker, version.format_marker())?;
+            self.held_directories.markers.push((epoch, marker));
+        }
+        Ok(())
+    }
+
+    /// Returns the call that replaces `call` of a restore, if it opens or enters a directory that was held at the
+    /// resumed `epoch` of `generation`, and that another process has renamed since.
+    pub fn redirect_restored_directory(
+        &mut self,
+        call: &PathCall,
+        (generation, epoch): (Generation, Epoch),
+    ) -> Result<Option<PathCall>> {
+        let ProgramPath { base, path, .. } = match call {
+            PathCall::ChangeDirectory { path } => path,
+            PathCall::Open { path, flags } if !is_write_open(*flags as i32) => path,
+            _ => return Ok(None),
+        };
+        let path = Path::new(OsStr::from_bytes(base)).join(OsStr::from_bytes(path));
+        let name = self.find_kernel_path_name(&path).filter(|it| self.is_published_in_place(it));
+        let Some(name) = name else { return Ok(None) };
+        let marker = self.get_held_directory_marker_path(&name, generation, epoch);
+        let Some(version) = DirectoryVersion::read_marker(&marker)? else { return Ok(None) };
+        if !self.held_directories.restored_names.contains_key(&name) {
+            let inode = match version.inode {
+                None => self.directory.read_created_inode(&name, version.identity)?,
+                inode => inode,
+            };
+            let published_inode = self.directory.find_published_inode(&name)?;
+            let inode = inode.filter(|_| inode != published_inode);
+            let new_name = inode.and_then(|inode| self.search_new_name(&name, inode, true));
+            self.held_directories.restored_names.insert(name.clone(), new_name);
+        }
+        let Some(new_name) = &self.held_directories.restored_names[&name] else { return Ok(None) };
+        let mut new_call = call.clone();
+        *new_call.iterate_paths_mut().next().expect("each call has a path") = ProgramPath {
+            base: Vec::new(),
+            path: self.directory.get_published_path(new_name).into_os_string().into_vec(),
+            base_descriptor: None,
+        };
+        Ok(Some(new_call))
+    }
+}
