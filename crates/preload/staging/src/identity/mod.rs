@@ -28,6 +28,12 @@ use crate::{Result, Text};
 #[unsafe(export_name = "respare_staging_shows_kernel_ids")]
 static SHOWS_KERNEL_IDS: AtomicBool = AtomicBool::new(false);
 
+/// Returns whether this copy of the library serves the program.
+#[cfg(feature = "staging")]
+pub(crate) fn is_serving_program() -> bool {
+    !SHOWS_KERNEL_IDS.load(SeqCst)
+}
+
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 #[repr(C)]
 pub(crate) struct FileId {
