@@ -114,7 +114,8 @@ impl OutputDirectory {
 impl PublishingLock {
     /// Call it before the new directory `temporary` is published as `name`.
     pub(crate) fn record_directory_inode(&self, name: &OutputName, temporary: &Path) -> Result<()> {
-        let Some(Identity { inode: identity, .. }) = self.directory.read_published_identity(name)?
+        let Some(Identity { inode: identity, .. }) =
+            self.directory.read_published_identity(name)?
         else {
             return Ok(());
         };

@@ -68,6 +68,11 @@ impl ExtendedAttributes {
         Ok(Self(pairs))
     }
 
+    /// Returns whether new entries of the directories `left` and `right` inherit the same ACL.
+    pub fn has_same_default_acl(left: &Path, right: &Path) -> io::Result<bool> {
+        Ok(read_value(left, DEFAULT_ACL)? == read_value(right, DEFAULT_ACL)?)
+    }
+
     /// Ignores the layouts, which name the objects of their own files.
     pub fn is_equivalent(&self, other: &Self) -> bool {
         let is_compared = |(name, _): &&(Vec<u8>, Vec<u8>)| name != LAYOUT_NAME;

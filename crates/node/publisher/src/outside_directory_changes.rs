@@ -21,8 +21,6 @@ use crate::record::{Change, ChangeKind};
 use crate::remote::is_anchor_entry_name;
 
 const TIMES_DIRECTORY: &str = "directory-times";
-/// Each publication in a directory lists it, up to this size, which is about 4,000 entries.
-const MAX_LISTED_DIRECTORY_BYTES: u64 = 128 << 10;
 
 #[derive(Clone, Copy, PartialEq)]
 struct TimeRecord {
@@ -121,7 +119,6 @@ impl<'a> OtherEntries<'a> {
             let time = metadata.as_ref().map(get_modification_time);
             let checksum = match metadata {
                 None => Some(0),
-                Some(metadata) if metadata.len() > MAX_LISTED_DIRECTORY_BYTES => None,
                 Some(_) => entries.compute_checksum(directory, name)?,
             };
             let state = checksum.map(|checksum| (name.clone(), (time, checksum)));

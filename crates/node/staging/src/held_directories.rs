@@ -269,7 +269,8 @@ impl Workspace {
         generation: Generation,
         epoch: Epoch,
     ) -> PathBuf {
-        let file_name = format!("{}-{generation}-{epoch}-{}", name.compute_key(), self.worker_index);
+        let file_name =
+            format!("{}-{generation}-{epoch}-{}", name.compute_key(), self.worker_index);
         self.directory.staging.join(MARKERS_DIRECTORY).join(file_name)
     }
 
@@ -305,20 +306,14 @@ impl Workspace {
         Ok(())
     }
 
-    /// Returns the call that replaces `call` of a restore, if it opens or enters a directory that was held at the
-    /// resumed `epoch` of `generation`, and that another process has renamed since.
-    pub fn redirect_restored_directory(
+    /// Returns the new path of the directory that was held as `path` at the resumed `epoch` of `generation`, if
+    /// another process has renamed it since.
+    pub fn find_renamed_directory(
         &mut self,
-        call: &PathCall,
+        path: &Path,
         (generation, epoch): (Generation, Epoch),
-    ) -> Result<Option<PathCall>> {
-        let ProgramPath { base, path, .. } = match call {
-            PathCall::ChangeDirectory { path } => path,
-            PathCall::Open { path, flags } if !is_write_open(*flags as i32) => path,
-            _ => return Ok(None),
-        };
-        let path = Path::new(OsStr::from_bytes(base)).join(OsStr::from_bytes(path));
-        let name = self.find_kernel_path_name(&path).filter(|it| self.is_published_in_place(it));
+    ) -> Result<Option<PathBuf>> {
+        let name = self.find_kernel_path_name(path).filter(|it| self.is_published_in_place(it));
         let Some(name) = name else { return Ok(None) };
         let marker = self.get_held_directory_marker_path(&name, generation, epoch);
         let Some(version) = DirectoryVersion::read_marker(&marker)? else { return Ok(None) };
@@ -332,13 +327,28 @@ impl Workspace {
             let new_name = inode.and_then(|inode| self.search_new_name(&name, inode, true));
             self.held_directories.restored_names.insert(name.clone(), new_name);
         }
-        let Some(new_name) = &self.held_directories.restored_names[&name] else { return Ok(None) };
-        let mut new_call = call.clone();
-        *new_call.iterate_paths_mut().next().expect("each call has a path") = ProgramPath {
-            base: Vec::new(),
-            path: self.directory.get_published_path(new_name).into_os_string().into_vec(),
-            base_descriptor: None,
+        let new_name = self.held_directories.restored_names[&name].as_ref();
+        Ok(new_name.map(|name| self.directory.get_published_path(name)))
+    }
+
+    /// Returns the call that replaces `call` of a repeated initialization, if it opens or enters a directory for
+    /// which [`Self::find_renamed_directory`] has a path.
+    pub fn redirect_repeated_call(
+        &mut self,
+        call: &PathCall,
+        resumed_seal: (Generation, Epoch),
+    ) -> Result<Option<PathCall>> {
+        let ProgramPath { base, path, .. } = match call {
+            PathCall::ChangeDirectory { path } => path,
+            PathCall::Open { path, flags } if !is_write_open(*flags as i32) => path,
+            _ => return Ok(None),
         };
-        Ok(Some(new_call))
+        let path = Path::new(OsStr::from_bytes(base)).join(OsStr::from_bytes(path));
+        Ok(self.find_renamed_directory(&path, resumed_seal)?.map(|path| {
+            let (mut new_call, path) = (call.clone(), path.into_os_string().into_vec());
+            *new_call.iterate_paths_mut().next().expect("each call has a path") =
+                ProgramPath { base: Vec::new(), path, base_descriptor: None };
+            new_call
+        }))
     }
 }

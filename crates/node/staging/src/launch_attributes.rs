@@ -36,6 +36,11 @@ impl Workspace {
         self.directory.root == self.directory.state_root
     }
 
+    /// Returns whether the program sees attributes of the launch directory that are never published.
+    pub fn has_separate_launch_attributes(&self) -> Result<bool> {
+        Ok(self.has_separate_output() && self.has_launch_attributes()?)
+    }
+
     /// Call it before the attributes of `root` change. Returns whether they are saved; those of `/` are
     /// the user's.
     pub fn prepare_launch_attributes(&self, root: &OutputName) -> Result<bool> {

@@ -357,6 +357,18 @@ impl Workspace {
         self.find_missed_edit(name)?.map_or(Ok(()), |_| Err(refuse_held_file(name)))
     }
 
+    /// Like [`Self::check_held_copy`], for a copy that a process maps. The last seal has found no edit, so a
+    /// rollback repeats all loads that can have missed it.
+    pub fn check_mapped_copy(&self, name: &OutputName) -> Result<()> {
+        match self.find_missed_edit(name)? {
+            Some((_, true)) => Err(OutputError::Outdated(format!(
+                "another process has changed \"{name}\" while the program had it mapped"
+            ))),
+            Some((_, false)) => Err(refuse_held_file(name)),
+            None => Ok(()),
+        }
+    }
+
     /// Like [`Self::check_held_copy`], for a copy that no process maps. An earlier `read` would have refreshed
     /// it, so it can take over an edit in place now.
     pub fn refresh_held_copy(&self, name: &OutputName) -> Result<()> {
@@ -497,6 +509,9 @@ impl Workspace {
         // The name can also have another file by now, whose removal of the original is not published.
         if !self.is_origin_published(name)?
             || self.read_text_marker(name, DISCARDED_SUFFIX)?.is_some()
+                && self.has_new_identity(name)?
+                && Some(self.assign_identity(name)?)
+                    != self.directory.read_published_identity(name)?
         {
             return Ok(false);
         }
@@ -591,8 +606,10 @@ impl Workspace {
                 None => Ok(false),
             };
         }
-        // After the refresh, nothing would show that the caller's mapping has missed the edit.
-        self.check_mapped_copies(self.journal_writer.process_id)?;
+        // After the refresh, nothing would show that a mapping has missed the edit.
+        if !is_current && original.is_some() {
+            self.check_host_mappings()?;
+        }
         mark_refreshed()?;
         match original {
             Some(original) if is_current || are_both_empty || origin.is_same_file(&original) => {

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
-use respare_output_client::protocol::{PathCall, Reply};
+use respare_output_client::protocol::{OWNER_CHANGE_FLAG, PathCall, Reply};
 use respare_publisher::attributes::copy_file;
 use respare_publisher::directory::{
     find_metadata, generate_unique_name, list_directory, read_marker, remove_file_if_present,
@@ -171,7 +171,10 @@ impl Workspace {
             }
             (_, None) => Err(refuse(libc::ENOENT)),
             (PathCall::ChangeExtendedAttribute { .. }, Some(_)) => Err(refuse(libc::ENOTSUP)),
-            (PathCall::ChangeAttributes { .. }, Some(entry)) => {
+            (PathCall::ChangeAttributes { flags, .. }, Some(entry)) => {
+                if flags & OWNER_CHANGE_FLAG != 0 {
+                    self.check_owner(name)?;
+                }
                 hold_original(self, name, &entry, |this| {
                     this.prepare_attribute_change(name, &entry, process_id)
                 })

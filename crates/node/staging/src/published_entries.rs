@@ -15,6 +15,7 @@ use respare_publisher::directory::{
     OWNER_PERMISSIONS, list_directory, read_marker, read_number_marker, remove_file_if_present,
 };
 use respare_publisher::error::{IoContext, IoTolerance, Result};
+use respare_publisher::extended_attributes::ExtendedAttributes;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_publisher::publishing_lock::PublishingLock;
@@ -74,6 +75,45 @@ impl Workspace {
             }
             let copy = self.find_staged(name)?.unwrap_or(copy);
             self.refresh_owner_permissions(name, &copy, &twin)?;
+        }
+        Ok(())
+    }
+
+    /// Gives the working copy of the directory `name` the default ACL that another process has set. The launch
+    /// directory's also gets the group and the setgid bit, which [`Self::refresh_directory_mode`] gives to others.
+    fn refresh_inherited_attributes(&self, name: &OutputName) -> Result<()> {
+        let is_launch_directory = *name == OutputName::default();
+        if name.is_root() && !(is_launch_directory && self.is_shared_file_system) {
+            return Ok(());
+        } else if is_launch_directory {
+            // It inherits from the staging directory, which has the attributes of the job's start.
+            self.stage_directory(name)?;
+        }
+        let find_outdated_copy = || {
+            let find_directory = |entry: Option<Entry>| entry.filter(|it| it.metadata.is_dir());
+            let Some(copy) = find_directory(self.find_staged(name)?) else { return Ok(None) };
+            let Some(twin) = find_directory(self.find_published(name)?) else { return Ok(None) };
+            let find_inherited_group = |Entry { metadata, .. }: &Entry| {
+                (metadata.mode() & libc::S_ISGID != 0).then_some(metadata.gid())
+            };
+            let result = ExtendedAttributes::has_same_default_acl(&copy.path, &twin.path);
+            let is_outdated =
+                result.tolerate(ErrorKind::NotFound).context("inspect", &twin.path)? == Some(false)
+                    || is_launch_directory
+                        && find_inherited_group(&copy) != find_inherited_group(&twin);
+            Result::Ok(is_outdated.then_some((copy, twin)))
+        };
+        // The publication may have ended since the first lookup.
+        if find_outdated_copy()?.is_some()
+            && (is_launch_directory || self.is_directory_published(name)?)
+            && !self.has_unpublished_attributes(name)?
+            && !(is_launch_directory && self.has_separate_launch_attributes()?)
+            && let Some((copy, twin)) = find_outdated_copy()?
+        {
+            copy_inherited_attributes(&twin.path, &copy.path);
+            let mode = copy.metadata.mode() & !libc::S_ISGID | twin.metadata.mode() & libc::S_ISGID;
+            fs::set_permissions(&copy.path, fs::Permissions::from_mode(mode))
+                .context("change", &copy.path)?;
         }
         Ok(())
     }
@@ -140,8 +180,13 @@ impl Workspace {
             PathCall::Open { .. } => is_creation && entry.is_none(),
             call => is_change(call),
         };
-        if let Some(parent) = name.get_parent().filter(|it| changes_entry && !it.is_root()) {
-            self.refresh_directory_mode(&parent)?;
+        if let Some(parent) = name.get_parent().filter(|_| changes_entry) {
+            if !parent.is_root() {
+                self.refresh_directory_mode(&parent)?;
+            }
+            if entry.is_none() {
+                self.refresh_inherited_attributes(&parent)?;
+            }
         }
         match entry {
             Some(entry) if is_listing && entry.metadata.is_dir() => {

@@ -10,7 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use respare_output_client::open_files::{
-    DELETED_SUFFIX, list_descriptors, list_file_mappings, parse_path,
+    DELETED_SUFFIX, FileMapping, list_descriptors, list_file_mappings, parse_path,
 };
 use respare_output_client::protocol::Reply;
 use respare_publisher::attributes::open_for_reading;
@@ -277,12 +277,25 @@ impl Workspace {
     /// Fails if process `process_id` maps a working copy that has missed an edit. A load makes no call, so
     /// the copy cannot be refreshed before it.
     pub fn check_mapped_copies(&self, process_id: u32) -> Result<()> {
-        for mapping in tolerate_exit(list_file_mappings(process_id), process_id)? {
+        self.check_mapping_list(tolerate_exit(list_file_mappings(process_id), process_id)?)
+    }
+
+    /// Like [`Self::check_mapped_copies`], for all processes of this host, which can have several workers.
+    pub fn check_host_mappings(&self) -> Result<()> {
+        let names = fs::read_dir("/proc").context("list", Path::new("/proc"))?.flatten();
+        let mut process_ids = names.filter_map(|it| it.file_name().to_str()?.parse().ok());
+        // A process can have exited, or be another user's.
+        process_ids
+            .try_for_each(|id| self.check_mapping_list(list_file_mappings(id).unwrap_or_default()))
+    }
+
+    fn check_mapping_list(&self, mappings: Vec<FileMapping>) -> Result<()> {
+        for mapping in mappings {
             if let Some(file) = parse_path(mapping.path.as_os_str().as_bytes(), None, false)
                 && let Some(name) = OutputName::from_path(&file.name)
                 && let Some(copy) = self.find_staged(&name)?
                 && copy.metadata.ino() == mapping.inode
-                && let Err(error) = self.check_held_copy(&name)
+                && let Err(error) = self.check_mapped_copy(&name)
                 // An append changes no byte that the process has mapped.
                 && !self.find_lower(&name)?.is_some_and(|original| {
                     compare_files(&copy.path, &original.path).unwrap_or(false)

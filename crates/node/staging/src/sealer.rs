@@ -311,7 +311,7 @@ impl Sealer {
         let (held, mapped) = (select_names(|it| it.is_open), select_names(|it| it.is_mapped));
         for name in held.union(&self.held_names) {
             match mapped.contains(name) || self.mapped_names.contains(name) {
-                true => workspace.check_held_copy(name)?,
+                true => workspace.check_mapped_copy(name)?,
                 false => workspace.refresh_held_copy(name)?,
             }
         }

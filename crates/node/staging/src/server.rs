@@ -528,6 +528,8 @@ impl Server {
             OutputError::Io { .. } if !error.is_outage() => {
                 self.fail_round(error.to_string(), RankFailureKind::Crashed)
             }
+            OutputError::Outdated(_) if is_current => self.report_round_failure(Err(error)),
+            OutputError::Outdated(_) => {}
             _ => self.report_failure(Err(error)),
         }
     }
@@ -616,9 +618,7 @@ impl Server {
         client.add_process(call.process_id);
         let awaits_record = timeline.awaits_record();
         let resumed_seal = timeline.record.as_ref().map(|record| record.generation);
-        let resumed_seal = resumed_seal
-            .zip(timeline.resumed_epoch)
-            .filter(|_| is_current && is_reinitializing && !must_wait);
+        let resumed_seal = resumed_seal.zip(timeline.resumed_epoch).filter(|_| is_current);
         let workspace = old_workspace.as_mut().unwrap_or(&mut timeline.workspace);
         workspace.journal_writer.process_id = call.process_id;
         workspace.initialization.select_view(Some((client, call.process_id)));
@@ -709,6 +709,14 @@ impl Server {
                 let path = paths.iter().find(|path| workspace.is_protected_path(path));
                 path.cloned().map_or(Reply::Done, Reply::Path)
             }
+            Operation::FindRenamedDirectory { .. } if is_current && awaits_record => {
+                return Err(OutputError::Frozen);
+            }
+            Operation::FindRenamedDirectory { path } => {
+                let path = OsStr::from_bytes(path).as_ref();
+                let path = resumed_seal.map(|seal| workspace.find_renamed_directory(path, seal));
+                path.transpose()?.flatten().map_or(Reply::Done, reply_with_path)
+            }
             Operation::FindHeldPath { path, inode } => {
                 Reply::Path(workspace.find_held_path(path, *inode)?)
             }
@@ -781,8 +789,10 @@ impl Server {
                     .redirect_output_path(path_call, must_wait)?
                     .or(workspace.redirect_orphan_path(path_call, must_wait)?);
                 workspace.follow_outside_renames(path_call)?;
-                if let Some(seal) = resumed_seal.filter(|_| redirected_call.is_none()) {
-                    redirected_call = workspace.redirect_restored_directory(path_call, seal)?;
+                if let Some(seal) = resumed_seal.filter(|_| is_reinitializing && !must_wait)
+                    && redirected_call.is_none()
+                {
+                    redirected_call = workspace.redirect_repeated_call(path_call, seal)?;
                 }
                 let path_call = redirected_call.as_ref().unwrap_or(path_call);
                 let mut located =

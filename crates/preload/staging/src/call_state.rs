@@ -38,8 +38,18 @@ impl ActiveCall {
 
 impl Drop for ActiveCall {
     fn drop(&mut self) {
-        CALL_COUNT.fetch_sub(1, SeqCst);
+        // The thread can have forked during its call.
+        let _ = CALL_COUNT.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(1));
     }
+}
+
+/// Lets the child of a `fork` forget the calls of its parent's other threads, which never end there.
+pub(crate) fn register_fork_handler() {
+    extern "C" fn reset_call_count() {
+        CALL_COUNT.store(0, SeqCst);
+    }
+    // SAFETY: the handler only changes an atomic.
+    unsafe { libc::pthread_atfork(None, None, Some(reset_call_count)) };
 }
 
 /// While it exists, the thread's system calls have paths that are staged already.

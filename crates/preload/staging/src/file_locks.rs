@@ -328,6 +328,10 @@ fn convert_result(result: Result<()>) -> c_int {
     result.map_or_else(Errno::report_failure, |()| 0)
 }
 
+pub(crate) fn is_lock_command(command: c_int) -> bool {
+    matches!(command, F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW)
+}
+
 /// Serves `fcntl`.
 ///
 /// # Safety

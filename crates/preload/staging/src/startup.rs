@@ -5,7 +5,10 @@ use core::ffi::c_int;
 use respare_interpose::SavedErrno;
 
 use crate::environment::{StringList, has_agent};
-use crate::{code_files, deferred_errors, descriptors, filter, libraries, mappings, reads, writes};
+use crate::{
+    call_state, code_files, deferred_errors, descriptors, filter, libraries, mappings, reads,
+    writes,
+};
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -22,6 +25,7 @@ extern "C" fn start_process(_argument_count: c_int, arguments: StringList) {
     filter::finish_setup();
     has_agent();
     libraries::check_dependencies();
+    call_state::register_fork_handler();
     reads::start_watching();
     writes::start_logging();
 }

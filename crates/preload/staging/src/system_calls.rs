@@ -14,9 +14,12 @@ use crate::agent::{
 };
 use crate::call_state::{ForwardedCall, has_staged_paths};
 use crate::environment::{StringList, has_agent};
+use crate::identity::is_serving_program;
 use crate::kernel::Arguments;
 use crate::writes::{self, appends};
-use crate::{Result, Text, deferred_errors, descriptors, failures, filter, functions, programs};
+use crate::{
+    Result, Text, deferred_errors, descriptors, failures, file_locks, filter, functions, programs,
+};
 
 // These have the same number on all architectures.
 pub(crate) const IO_URING_SETUP_NUMBER: c_long = 425;
@@ -191,7 +194,7 @@ impl SystemCall {
             libc::SYS_openat => at_directory(Open, third),
             libc::SYS_mknodat => at_directory(Open, CREATION_FLAGS),
             libc::SYS_mkdirat => at_directory(MakeDirectory, 0),
-            libc::SYS_unlinkat => at_directory(CallKind::select_removal(third), 0),
+            libc::SYS_unlinkat => at_directory(CallKind::select_removal(third)?, 0),
             libc::SYS_inotify_add_watch => Effect::Path(
                 1,
                 Inspect.with_flags(select_link_flag(third as u32 & libc::IN_DONT_FOLLOW == 0)),
@@ -224,6 +227,30 @@ impl SystemCall {
             }
             _ => Effect::None,
         })
+    }
+
+    /// Returns whether this is a change of attributes that only the file's owner may make.
+    fn requires_owner(&self) -> bool {
+        let changes_ownership = |index: usize| {
+            let [user, group] = [index, index + 1].map(|index| self.arguments[index] as _);
+            functions::changes_ownership(user, group)
+        };
+        match self.number {
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_chmod => true,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_chown | libc::SYS_lchown => changes_ownership(1),
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_utime | libc::SYS_utimes => self.arguments[1] != 0,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_futimesat => self.arguments[2] != 0,
+            libc::SYS_fchmod | libc::SYS_fchmodat | FCHMODAT2_NUMBER => true,
+            libc::SYS_fchown => changes_ownership(1),
+            libc::SYS_fchownat => changes_ownership(2),
+            // SAFETY: this argument is null, or points to two times.
+            libc::SYS_utimensat => unsafe { functions::has_explicit_times(self.arguments[2] as _) },
+            _ => false,
+        }
     }
 
     fn is_special_node(&self, path_index: usize) -> bool {
@@ -340,13 +367,18 @@ impl SystemCall {
                 {
                     return Ok(self.call_next());
                 }
-                self.stage_path(index, call, path.unwrap_or_default())
+                self.stage_path(
+                    index,
+                    call.require_owner(self.requires_owner()),
+                    path.unwrap_or_default(),
+                )
             }
             Effect::Pair { kind, has_directories, flags } => {
                 self.stage_pair(kind, has_directories, flags)
             }
             Effect::Descriptor(kind) => {
-                Ok(functions::stage_descriptor(kind, self.get_integer(0), |path| match path {
+                let call = PathCall::from(kind).require_owner(self.requires_owner());
+                Ok(functions::stage_descriptor(call, self.get_integer(0), |path| match path {
                     Some(path) => self.change_working_copy(path),
                     None => self.call_next(),
                 }))
@@ -360,6 +392,13 @@ impl SystemCall {
             libc::SYS_seccomp => self.get_integer(0) == libc::SECCOMP_SET_MODE_FILTER as c_int,
             number => number == libc::SYS_prctl && self.get_integer(0) == libc::PR_SET_SECCOMP,
         }
+    }
+
+    /// Returns whether the program calls `syscall` for a file lock. respare's own code does so to bypass the agent.
+    fn is_program_lock(&self) -> bool {
+        let is_lock = self.number == libc::SYS_flock
+            || self.number == libc::SYS_fcntl && file_locks::is_lock_command(self.get_integer(1));
+        is_lock && self.caller == Caller::Syscall && is_serving_program()
     }
 
     /// Serves `execveat`, with the path at `path_index`.
@@ -405,6 +444,15 @@ pub(crate) unsafe fn call_for(caller: Caller, number: c_long, arguments: Argumen
         | libc::SYS_mremap
         | libc::SYS_shmat => filter::check_memory_call(number, &arguments, call.call_next()),
         _ if caller != Caller::Syscall && has_staged_paths() => call.call_next(),
+        // SAFETY: the caller guarantees it.
+        libc::SYS_flock if call.is_program_lock() => unsafe {
+            file_locks::flock(call.get_integer(0), call.get_integer(1)).into()
+        },
+        // SAFETY: the caller guarantees it.
+        libc::SYS_fcntl if call.is_program_lock() => unsafe {
+            file_locks::control_descriptor(call.get_integer(0), call.get_integer(1), arguments[2])
+                .into()
+        },
         libc::SYS_execve => call.execute_program(AT_FDCWD, 0, 0),
         libc::SYS_execveat => call.execute_program(call.get_integer(0), 1, call.get_integer(4)),
         // SAFETY: the caller guarantees it.

@@ -1,11 +1,13 @@
 //! Finds a held directory again after the user has renamed it, and refuses one that has replaced it.
 
-use std::ffi::CString;
+use std::ffi::{CString, OsString};
 use std::io;
-use std::os::unix::ffi::OsStrExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
 use respare_image_abi::system_call::{check_result, invoke};
+use respare_output_client::Agent;
+use respare_output_client::protocol::{Operation, Reply};
 use rustix::fs::{Dir, FileType, OFlags};
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +63,22 @@ pub struct DirectoryIdentity {
     handle: Vec<u8>,
 }
 
+/// Returns the present name of the directory that had `path` and `identity` at the cut. Only the agent knows for
+/// which directory a working copy or a listing stood.
+pub fn find_held_directory(
+    path: &Path,
+    identity: Option<&DirectoryIdentity>,
+) -> io::Result<PathBuf> {
+    let operation = Operation::FindRenamedDirectory { path: path.as_os_str().as_bytes().into() };
+    // A process without an agent has no staged directories.
+    let reply = Agent::from_environment().ok().map(|agent| agent.call(operation)).transpose()?;
+    match (reply, identity) {
+        (Some(Reply::Path(path)), _) => Ok(OsString::from_vec(path).into()),
+        (_, Some(identity)) => identity.find_path(path),
+        (_, None) => Ok(path.into()),
+    }
+}
+
 impl DirectoryIdentity {
     /// `link` leads to the held directory, and `path` is its name. Returns `None` if a rollback can
     /// create the directory again, or if its file system has no persistent handles.
@@ -77,8 +95,7 @@ impl DirectoryIdentity {
         (read_handle(path).ok()? == handle).then_some(Self { scope, inode, handle })
     }
 
-    /// Returns the present name of the directory that had `path` at the cut.
-    pub fn find_path(&self, path: &Path) -> io::Result<PathBuf> {
+    fn find_path(&self, path: &Path) -> io::Result<PathBuf> {
         let parent = path.parent().unwrap_or(path);
         let is_present = match read_handle(path) {
             Ok(handle) if handle == self.handle => return Ok(path.into()),

@@ -8,7 +8,7 @@ use respare_image_abi::system_call::{read_limit, write_limit};
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
-use crate::directory_identity::DirectoryIdentity;
+use crate::directory_identity::{DirectoryIdentity, find_held_directory};
 use crate::error::{Context, Error, Obstacle, check_result};
 use crate::locations::Locations;
 use crate::ownership::open_directly;
@@ -123,9 +123,7 @@ impl ProcessAttributes {
     pub fn restore(&self) -> Result<(), Error> {
         let path = self.get_working_directory();
         if !is_working_directory(path) {
-            let identity = self.directory_identity.as_ref();
-            let result = identity.map_or(Ok(path.into()), |identity| identity.find_path(path));
-            result
+            find_held_directory(path, self.directory_identity.as_ref())
                 .and_then(env::set_current_dir)
                 .context(format_args!("return to the working directory {}", path.display()))?;
         }

@@ -23,6 +23,8 @@ pub const OUTSIDE_FLAG_VARIABLE: &str = "RESPARE_STAGED_OUTSIDE_FLAG";
 pub const UNPROTECTED_DIRECTORIES_VARIABLE: &str = "RESPARE_UNPROTECTED_DIRECTORIES";
 /// In the flags of [`PathCall::ChangeAttributes`]: the path is that of a descriptor of a staged name.
 pub const STAGED_DESCRIPTOR_FLAG: u32 = 1 << 30;
+/// In the same flags: only the file's owner may make this change.
+pub const OWNER_CHANGE_FLAG: u32 = 1 << 25;
 /// In the flags of [`PathCall::Inspect`]: the call only reports that its process runs this file.
 pub const CODE_FILE_FLAG: u32 = 1 << 29;
 /// With [`CODE_FILE_FLAG`]: the dynamic loader has mapped the file.
@@ -116,6 +118,9 @@ pub enum Operation {
     ReportTreeCut { has_image: bool },
     /// Answered with an encoded `WriterChange` of the rank's restart writer, or else with [`Reply::Done`].
     TakeWriterChange,
+    /// A process has held the directory `path` at the resumed cut. Answered with its new path if another process
+    /// has renamed it since, or else with [`Reply::Done`].
+    FindRenamedDirectory { path: Vec<u8> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

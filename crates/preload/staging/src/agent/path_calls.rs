@@ -20,6 +20,7 @@ use crate::{Result, descriptors, filter, foreign_memory, identity, lease};
 
 /// As in `protocol.rs`.
 const STAGED_DESCRIPTOR_FLAG: c_int = 1 << 30;
+const OWNER_CHANGE_FLAG: c_int = 1 << 25;
 
 /// The variants of `PathCall` in `protocol.rs`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,8 +57,12 @@ impl CallKind {
     }
 
     /// Returns the kind of a call of `unlinkat` with `flags`.
-    pub(crate) fn select_removal(flags: c_int) -> Self {
-        if flags & libc::AT_REMOVEDIR != 0 { Self::RemoveDirectory } else { Self::RemoveFile }
+    pub(crate) fn select_removal(flags: c_int) -> Result<Self> {
+        match flags {
+            0 => Ok(Self::RemoveFile),
+            libc::AT_REMOVEDIR => Ok(Self::RemoveDirectory),
+            _ => Err(Errno(libc::EINVAL)),
+        }
     }
 }
 
@@ -78,6 +83,11 @@ impl From<CallKind> for PathCall {
 impl PathCall {
     pub(crate) const INSPECT_LINK: Self = CallKind::Inspect.with_flags(AT_SYMLINK_NOFOLLOW);
     pub(crate) const CREATE_FILE: Self = CallKind::Open.with_flags(O_WRONLY | O_CREAT | O_TRUNC);
+
+    /// Tells the agent that only the file's owner may make this change of attributes, if `is_required`.
+    pub(crate) const fn require_owner(self, is_required: bool) -> Self {
+        Self { flags: self.flags | if is_required { OWNER_CHANGE_FLAG } else { 0 }, ..self }
+    }
 
     /// Returns whether this is a call of `kind` with any of `flags`.
     fn has_flags(self, kind: CallKind, flags: c_int) -> bool {
@@ -306,7 +316,7 @@ pub(crate) fn forward_call(message: &mut Message, call: PathCall, path: &CStr) -
 #[inline(never)]
 pub(crate) fn forward_descriptor(
     message: &mut Message,
-    kind: CallKind,
+    call: PathCall,
     descriptor: c_int,
 ) -> Result<Option<&CStr>> {
     let _errno = SavedErrno::save();
@@ -323,7 +333,7 @@ pub(crate) fn forward_descriptor(
         None if descriptor != AT_FDCWD => return Ok(None),
         _ => own_path.as_c_str(),
     };
-    match resolve_call(message, kind.at_directory(descriptor, flags), path) {
+    match resolve_call(message, call.kind.at_directory(descriptor, call.flags | flags), path) {
         // A removed file has no name to stage.
         Ok(_) | Err(Errno(libc::ENOENT)) => Ok(message.get_path()),
         Err(error) => Err(error),
@@ -378,6 +388,9 @@ pub(crate) fn forward_pair(
     (target_directory, target): (c_int, Option<&CStr>),
     flags: c_int,
 ) -> Result<Outcome> {
+    if kind == CallKind::Link && flags & !(libc::AT_SYMLINK_FOLLOW | libc::AT_EMPTY_PATH) != 0 {
+        return Err(Errno(libc::EINVAL));
+    }
     let _call = ForwardedCall::begin();
     let mut message = Message::new();
     let (Some(mut source), Some(target)) = (source, target) else { return Ok(Outcome::Proceed) };

@@ -58,9 +58,9 @@ fn prepare_listing(descriptor: c_int) {
     }
 }
 
-/// Calls `inspect` with a descriptor on the file system of `descriptor`'s directory, since a listing is in RAM.
+/// Calls `inspect` with a descriptor of the directory for which `descriptor` stands, since a listing is in RAM.
 #[inline(never)]
-fn inspect_file_system<T>(descriptor: c_int, inspect: impl FnOnce(c_int) -> T) -> T {
+pub(crate) fn inspect_directory<T>(descriptor: c_int, inspect: impl FnOnce(c_int) -> T) -> T {
     let saved_errno = SavedErrno::save();
     if !kernel::read_status(descriptor).is_ok_and(|it| kernel::has_type(it.st_mode, libc::S_IFDIR))
         || !is_in_staging(descriptor)
@@ -72,7 +72,9 @@ fn inspect_file_system<T>(descriptor: c_int, inspect: impl FnOnce(c_int) -> T) -
     let mut message = Message::new();
     let outcome = forward_call(&mut message, Inspect.at_directory(descriptor, 0), c".");
     let path = outcome.ok().and_then(|_| message.get_path());
-    let directory = path.and_then(|path| OwnedDescriptor::open_path(path, libc::O_PATH).ok());
+    let open = |flags| OwnedDescriptor::open_path(path?, flags).ok();
+    let directory = open(kernel::read_status_flags(descriptor) & libc::O_PATH);
+    let directory = directory.or_else(|| open(libc::O_PATH));
     drop(saved_errno);
     inspect(directory.as_ref().map_or(descriptor, OwnedDescriptor::get_number))
 }
@@ -123,9 +125,13 @@ interpose! {
     };
 
     fn fstatfs | fstatfs64 | fstatvfs | fstatvfs64(descriptor: c_int, result: Opaque) -> c_int =
-        |next| inspect_file_system(descriptor, |descriptor| next(descriptor, result));
+        |next| inspect_directory(descriptor, |descriptor| next(descriptor, result));
     fn fpathconf(descriptor: c_int, key: c_int) -> c_long =
-        |next| inspect_file_system(descriptor, |descriptor| next(descriptor, key));
+        |next| inspect_directory(descriptor, |descriptor| next(descriptor, key));
+    fn fgetxattr(descriptor: c_int, key: Text, result: Opaque, size: usize) -> isize =
+        |next| inspect_directory(descriptor, |descriptor| next(descriptor, key, result, size));
+    fn flistxattr(descriptor: c_int, result: Opaque, size: usize) -> isize =
+        |next| inspect_directory(descriptor, |descriptor| next(descriptor, result, size));
 
     fn glob | glob64(
         pattern: Text, flags: c_int, on_error: Opaque, result: *mut Matches

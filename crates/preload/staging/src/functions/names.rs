@@ -65,10 +65,11 @@ interpose! {
         |next| stage_call(MakeSymbolicLink.at_directory(at, 0), path, |path| next(value, at, path));
     fn rmdir(path: Text) -> c_int = |next| stage_call(RemoveDirectory, path, |path| next(path));
     fn unlink(path: Text) -> c_int = |next| stage_call(RemoveFile, path, |path| next(path));
-    fn unlinkat(at: c_int, path: Text, flags: c_int) -> c_int = |next| {
-        let call = CallKind::select_removal(flags).at_directory(at, 0);
-        stage_call(call, path, |path| next(at, path, flags))
-    };
+    fn unlinkat(at: c_int, path: Text, flags: c_int) -> c_int =
+        |next| match CallKind::select_removal(flags) {
+            Ok(kind) => stage_call(kind.at_directory(at, 0), path, |path| next(at, path, flags)),
+            Err(error) => error.report_failure(),
+        };
 
     fn rename(source: Text, target: Text) -> c_int =
         |next| stage_pair(Rename, (AT_FDCWD, source), (AT_FDCWD, target), 0, || next(source, target));

@@ -1,7 +1,7 @@
 //! Replaces `ftw`, `nftw` and `fts_open`, whose calls inside glibc would see only the inputs.
 
 use core::ffi::{CStr, c_int};
-use core::{iter, mem, ptr, slice};
+use core::{mem, ptr, slice};
 
 use libc::{S_IFDIR, S_IFLNK, dirent};
 use respare_interpose::{ByteString, Errno, PathBuffer, ReturnValue, interpose};
@@ -12,7 +12,7 @@ use crate::buffers::allocate_path;
 use crate::call_state::ForwardedCall;
 use crate::environment::StringList;
 use crate::identity::{stat_link, stat_target};
-use crate::{Opaque, Text, kernel};
+use crate::{Opaque, Result, Text, kernel};
 
 // The constants of <ftw.h>.
 const FTW_PHYS: c_int = 1;
@@ -86,10 +86,44 @@ impl Drop for Entries {
     }
 }
 
-/// The directories that are being walked, innermost first.
-struct Ancestor<'a> {
-    status: &'a libc::stat,
-    parent: Option<&'a Ancestor<'a>>,
+/// The device and inode numbers of the directories that a walk has entered, as a tree of `tsearch`.
+struct VisitedDirectories(Opaque);
+
+unsafe extern "C" {
+    fn tsearch(key: Opaque, root: &mut Opaque, compare: KeyComparison) -> *const Opaque;
+    fn tdestroy(root: Opaque, free_key: unsafe extern "C" fn(Opaque));
+}
+
+type DirectoryId = (libc::dev_t, libc::ino_t);
+type KeyComparison = extern "C" fn(&DirectoryId, &DirectoryId) -> c_int;
+
+impl VisitedDirectories {
+    /// Returns whether the directory with `status` is new.
+    fn insert_directory(&mut self, status: &libc::stat) -> Result<bool> {
+        extern "C" fn compare_ids(first: &DirectoryId, second: &DirectoryId) -> c_int {
+            first.cmp(second) as c_int
+        }
+        // SAFETY: the key is initialized before its use, and belongs to the tree if that has taken it.
+        unsafe {
+            let key = libc::malloc(size_of::<DirectoryId>());
+            if key.is_null() {
+                return Err(Errno(libc::ENOMEM));
+            }
+            key.cast::<DirectoryId>().write((status.st_dev, status.st_ino));
+            let stored_key = tsearch(key, &mut self.0, compare_ids).as_ref().copied();
+            if stored_key != Some(key) {
+                libc::free(key);
+            }
+            stored_key.map(|stored_key| stored_key == key).ok_or(Errno(libc::ENOMEM))
+        }
+    }
+}
+
+impl Drop for VisitedDirectories {
+    fn drop(&mut self) {
+        // SAFETY: this value owns the tree and its keys.
+        unsafe { tdestroy(self.0, libc::free) }
+    }
 }
 
 struct Walk<'a> {
@@ -98,6 +132,7 @@ struct Walk<'a> {
     /// `ftw` reports a dangling link as one without a status.
     dangling_kind: EntryKind,
     path: &'a mut PathBuffer,
+    visited_directories: VisitedDirectories,
 }
 
 impl Walk<'_> {
@@ -121,7 +156,7 @@ impl Walk<'_> {
         }
     }
 
-    fn walk_children(&mut self, children: &Entries, level: c_int, parent: &Ancestor) -> c_int {
+    fn walk_children(&mut self, children: &Entries, level: c_int) -> c_int {
         let length = self.path.len();
         let separator: &[u8] = if self.path.ends_with(b"/") { b"" } else { b"/" };
         let position =
@@ -129,7 +164,7 @@ impl Walk<'_> {
         for name in children.list_names() {
             let result =
                 match self.path.append_text(separator).and_then(|()| self.path.append_text(name)) {
-                    Ok(()) => self.walk_entry(position, Some(parent)),
+                    Ok(()) => self.walk_entry(position),
                     Err(error) => error.report_failure(),
                 };
             self.path.truncate(length);
@@ -140,20 +175,22 @@ impl Walk<'_> {
         0
     }
 
-    fn walk_entry(&mut self, mut position: Position, parent: Option<&Ancestor>) -> c_int {
+    fn walk_entry(&mut self, mut position: Position) -> c_int {
         // SAFETY: zeros are a valid status.
         let mut status = unsafe { mem::zeroed() };
         let mut kind = self.inspect_entry(&mut status);
-        if kind == EntryKind::WithoutStatus && parent.is_none() {
+        if kind == EntryKind::WithoutStatus && position.level == 0 {
             return -1;
         }
         let mut children = None;
         if kind == EntryKind::Directory {
-            let mut ancestors = iter::successors(parent, |ancestor| ancestor.parent)
-                .map(|ancestor| ancestor.status);
-            if ancestors.any(|other| other.st_dev == status.st_dev && other.st_ino == status.st_ino)
-            {
-                return 0;
+            // As glibc does, it enters a directory once, however many links lead there.
+            if self.flags & FTW_PHYS == 0 {
+                match self.visited_directories.insert_directory(&status) {
+                    Ok(true) => {}
+                    Ok(false) => return 0,
+                    Err(error) => return error.report_failure(),
+                }
             }
             children = Entries::read_directory(self.path.as_c_str());
             if children.is_none() {
@@ -168,8 +205,7 @@ impl Walk<'_> {
         if result == 0
             && let Some(children) = &children
         {
-            result =
-                self.walk_children(children, position.level, &Ancestor { status: &status, parent });
+            result = self.walk_children(children, position.level);
         }
         if result == 0 && is_deferred {
             result = (self.visit)(
@@ -214,8 +250,14 @@ fn walk_tree(root: &CStr, visit: Visitor, flags: c_int, dangling_kind: EntryKind
         path.truncate(length);
     }
     let position = Position { name_offset: path.split_file_name().0.len() as c_int, level: 0 };
-    let mut walk = Walk { visit, flags, dangling_kind, path: &mut path };
-    let result = walk.walk_entry(position, None);
+    let mut walk = Walk {
+        visit,
+        flags,
+        dangling_kind,
+        path: &mut path,
+        visited_directories: VisitedDirectories(ptr::null_mut()),
+    };
+    let result = walk.walk_entry(position);
     walk.accept_action(result, FTW_SKIP_SIBLINGS)
 }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::file::{SavedPath, is_linked, translate_generated_path};
 use super::locks::{self, Lock};
 use super::{Description, OpenDescriptor};
-use crate::directory_identity::DirectoryIdentity;
+use crate::directory_identity::{DirectoryIdentity, find_held_directory};
 use crate::error::{Context, Obstacle};
 use crate::locations::{Location, Locations};
 use crate::ownership::open_directly;
@@ -121,10 +121,8 @@ impl Directory {
             if self.is_node_local {
                 create_private_directories(path.as_path())?;
             }
-            let path = match &self.identity {
-                Some(identity) => &SavedPath::new(&identity.find_path(path.as_path())?),
-                None => path,
-            };
+            let path =
+                SavedPath::new(&find_held_directory(path.as_path(), self.identity.as_ref())?);
             let directory = path.open_staged(description.get_flags() | OFlags::DIRECTORY)?;
             if description.offset != 0 {
                 skip_entries(&directory)?;
