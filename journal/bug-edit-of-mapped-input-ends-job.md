@@ -11,7 +11,12 @@ edit; under respare the job ends with status 2.
 The mapping is one of the job's copy. [The earlier fix](bug-mapping-misses-user-edit.md) detects the edit and stops the job.
 
 ## Fix
-Open, and not attempted.
+The job rolls back instead. The last seal has found no edit, so all loads that can have missed it are repeated, on a new copy.
+A refresh before each call was rejected: a program that learns of the edit from an unstaged file would read old bytes unnoticed.
+The job still ends if the edit cannot be told from a replacement of the file.
+
+## Cost
+One rollback per edit.
 
 ## Test
-The case `edit-of-mapped-input-ends-job`, which is expected to fail. It is the form that `mapping-misses-user-edit` had before 473bb7bf.
+The case `edit-of-mapped-input-ends-job`. `mapping-misses-user-edit` required the stop, and now requires the new content and the message.

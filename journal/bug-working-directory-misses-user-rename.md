@@ -24,7 +24,16 @@ job's own renames. A restore also returns by name, without the directory's ident
 
 ## Fix
 
-Open. One attempt was undone. The publisher recorded, by name, the inode of a directory that a rank had entered before
+Each handle that a `chdir` or an `open` returns is recorded by the kernel's inode (`staging/src/held_directories.rs`), with
+the identity of that creation of the directory and its published inode. The publisher records the inode of each directory
+that it creates, before its rename (`publisher/src/directory_inodes.rs`). If a call starts at a handle whose name has another
+inode, the agent searches for the recorded one, and starts the call there. A later `open` of the old name gets a new view.
+See [bug-held-directory-misses-user-rename.md](bug-held-directory-misses-user-rename.md) for restores and unsealed changes.
+
+If the search finds nothing within 2 s, calls use the old name, as before. `ENOENT` was rejected: another job's publication
+can replace an empty directory of the same name, and both jobs must continue.
+
+An earlier attempt was undone. The publisher recorded, by name, the inode of a directory that a rank had entered before
 its publication. If a call started in a working copy of that name, and the name had another inode, the agent searched
 for the recorded one and started the call there, or stopped the job.
 
@@ -35,6 +44,12 @@ working directory. The cases `fchdir-enters-renamed-former-working-directory`,
 `find-in-recreated-working-directory-ends-job` and `recreated-working-directory-ends-job-during-publication` show those
 errors.
 
+## Cost
+
+Counted: one marker per new directory, about six lookups per `chdir` or `open` of a directory, and two per call that starts
+in another directory than the launch directory. A search delays the worker's calls by up to 2 s, once per removed directory
+that is still used.
+
 ## Test
 
-Case `working-directory-misses-user-rename`, which is expected to fail.
+Case `working-directory-misses-user-rename`.

@@ -71,8 +71,9 @@ impl OutputError {
     /// Returns whether the job waits for this error to end, or replaces the only node that has it. The user
     /// can free space or descriptors meanwhile.
     pub fn is_outage(&self) -> bool {
-        let Self::Io { cause, .. } = self else { return false };
+        let Self::Io { path, cause, .. } = self else { return false };
         is_outage_error(cause)
+            || cause.raw_os_error() == Some(libc::EACCES) && is_file_system_refused(path)
             || is_disk_full(cause.kind())
             || matches!(cause.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
     }
@@ -86,6 +87,18 @@ pub fn is_outage_error(error: &io::Error) -> bool {
         error.raw_os_error(),
         Some(EIO | ETIMEDOUT | ENOTCONN | ESHUTDOWN | EHOSTDOWN | ESTALE)
     )
+}
+
+/// Returns whether the file system of `path` refuses even `statfs`, which needs no permission, as an NFS 4 server
+/// does while it does not export that.
+pub fn is_file_system_refused(path: &Path) -> bool {
+    use rustix::fs::{Access, access, statfs};
+    let is_refused = |path: &&Path| statfs(*path).err() == Some(rustix::io::Errno::ACCESS);
+    // Its lookup is permitted, unless its parent is unsearchable or it is a link.
+    path.ancestors().take_while(is_refused).last().is_some_and(|root| {
+        root.parent().is_some_and(|parent| access(parent, Access::EXEC_OK).is_ok())
+            && !root.is_symlink()
+    })
 }
 
 fn describe_unfinished_job(path: &Path, job_id: JobId, allow_continuation: bool) -> String {

@@ -122,8 +122,11 @@ impl Workspace {
         let mut links = Vec::new();
         for process_id in clients.flat_map(Client::iterate_process_ids) {
             let descriptors = list_descriptors(process_id).into_iter().flatten();
-            let descriptors =
-                descriptors.filter(|descriptor| self.is_staging_path(&descriptor.path));
+            // The rename of an unstaged directory removes it.
+            let descriptors = descriptors.filter(|descriptor| {
+                self.is_staging_path(&descriptor.path)
+                    || descriptor.path.as_os_str().as_bytes().ends_with(DELETED_SUFFIX)
+            });
             let numbers = descriptors.map(|descriptor| Some(descriptor.number as u32));
             links.extend(numbers.chain([None]).map(|number| get_handle_link(process_id, number)));
         }

@@ -87,7 +87,7 @@ impl Workspace {
         let old_path = self.stage_directory(source)?;
         let modification_time = self.read_modification_time(Some(source), &old_path)?;
         let mode = self.take_directory_mode(source)?;
-        let path = self.create_entry(target, true, NameEvent::Update)?;
+        let path = self.create_entry(target, true, NameEvent::Replace)?;
         self.replace_identity(target, Some(source))?;
         self.directory.create_staging_directory(&path)?;
         copy_inherited_attributes(&old_path, &path);

@@ -166,7 +166,7 @@ impl Workspace {
         let modification_time = self.read_modification_time(source.get_name(), &old_path)?;
         let path = match target {
             Location::Staged { name, .. } => {
-                let path = self.create_entry(name, true, NameEvent::Update)?;
+                let path = self.create_entry(name, true, NameEvent::Replace)?;
                 self.replace_identity(name, None).map(|()| path)?
             }
             Location::Unstaged(path, _) => path.clone(),

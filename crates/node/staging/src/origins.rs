@@ -331,6 +331,24 @@ impl Workspace {
         Ok((!is_known).then_some(Edit { origin, original }))
     }
 
+    /// Fails if another process has edited the `published` file, and has left it with the length and the time of
+    /// the changed working `copy`. The publisher would take that file for its own work.
+    pub fn check_simultaneous_edit(
+        &self,
+        name: &OutputName,
+        copy: &Entry,
+        published: &Entry,
+    ) -> Result<()> {
+        if Revision::from_metadata(&copy.metadata).matches(&published.metadata)
+            && published.metadata.is_file()
+            && self.find_edit(name)?.is_some()
+            && !self.has_same_content(name, copy, published)?
+        {
+            return Err(report_conflict(&published.path));
+        }
+        Ok(())
+    }
+
     /// Returns whether the working copy `entry` is as it was made or sealed, and its original no longer is.
     pub fn is_outdated_copy(&self, name: &OutputName, entry: &Entry) -> Result<bool> {
         Ok(self.find_edit(name)?.is_some_and(|edit| edit.origin.matches(entry)))
@@ -577,11 +595,13 @@ impl Workspace {
             return mark_refreshed().and_then(|()| self.remove_markers(name)).map(|()| true);
         };
         let is_current = match &original {
-            Some(Entry { metadata, .. }) => {
+            Some(original @ Entry { metadata, .. }) => {
                 Revision::from_metadata(metadata).matches(&copy.metadata)
                     // An edit in the clock tick of the program's last write has the same time.
                     && (origin.matches(&copy)
-                        || self.directory.has_foreign_edit(name, metadata)? != Some(true))
+                        || self.directory.has_foreign_edit(name, metadata)? != Some(true)
+                            && (metadata.ino() == copy.metadata.ino()
+                                || self.has_same_content(name, &copy, original)?))
             }
             None => false,
         };

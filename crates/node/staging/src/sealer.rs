@@ -229,6 +229,9 @@ impl Sealer {
                         continue;
                     }
                     let kind = check_base(&result).and(result)?;
+                    if let Some(published) = published.filter(|_| kind.is_some() && is_published) {
+                        workspace.check_simultaneous_edit(name, &entry, &published)?;
+                    }
                     // The publisher detects growth after this check.
                     if let Some(max_length) = max_length.filter(|_| kind.is_some()) {
                         check_sole_writer(workspace, name, max_length)?;

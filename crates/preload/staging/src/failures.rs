@@ -19,6 +19,16 @@ const PREALLOCATION_FLAG: c_int = 1 << 30;
 /// The errors of `OutputError::is_outage`.
 fn is_outage_error(error: Errno) -> bool {
     matches!(error.0, ENOSPC | EDQUOT | EIO | ESTALE | ETIMEDOUT | ENOTCONN | ESHUTDOWN | EHOSTDOWN)
+        || error.0 == libc::EACCES && is_launch_directory_refused()
+}
+
+/// An NFS 4 server that does not export a file system refuses even `statfs`, which needs no permission.
+#[inline(never)]
+fn is_launch_directory_refused() -> bool {
+    let _errno = SavedErrno::save();
+    let mut path = allocate_path();
+    path.append_text(LAUNCH_DIRECTORY.get_bytes()).is_ok()
+        && kernel::read_path_file_system(path.as_c_str()).err() == Some(Errno(libc::EACCES))
 }
 
 /// Returns whether `descriptor` is stale or closed, while `launch_directory` works. Another host has

@@ -1,7 +1,7 @@
 //! Delays changes of files while the agent's lease has expired, since a successor of this rank may then
 //! use the same unprotected directory. The supervisor's `lease.rs` answers the requests.
 
-use core::ffi::{c_int, c_void};
+use core::ffi::c_int;
 use core::ptr;
 use core::sync::atomic::AtomicU64;
 use core::sync::atomic::Ordering::SeqCst;
@@ -9,14 +9,13 @@ use core::sync::atomic::Ordering::SeqCst;
 use respare_interpose::{Errno, SavedErrno};
 
 use crate::Result;
-use crate::agent::create_address;
+use crate::agent::{TaskKind, create_address, run_with_free_descriptor};
 use crate::call_state::ActiveCall;
 use crate::environment::{LEASE_SUFFIX, has_agent};
-use crate::kernel::{self, OwnedDescriptor, check_result, repeat_interrupted};
+use crate::kernel::{self, OwnedDescriptor, repeat_interrupted};
 use crate::locations::is_unprotected;
 
 const RETRY_INTERVAL: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 10_000_000 };
-const CHILD_STACK_BYTES: usize = 64 << 10;
 
 /// The lease is valid between these times. A restored process can find an earlier clock.
 static GRANTED_AT: AtomicU64 = AtomicU64::new(0);
@@ -47,49 +46,13 @@ fn request_lease() -> Result<()> {
     Ok(())
 }
 
-/// For a process without a free descriptor. The child shares its memory, and has a copy of its
-/// descriptors, of which it can close one. It has no exit signal, so the program's `wait` ignores it.
-fn request_lease_in_child() -> Result<()> {
-    extern "C" fn run_child(result: *mut c_void) -> c_int {
-        // SAFETY: the descriptor is a copy, and the parent is suspended while `result` changes.
-        unsafe {
-            call_unstaged!(libc::SYS_close, 0);
-            *result.cast() = request_lease();
-        }
-        0
-    }
-    let mut result: Result<()> = Err(Errno(libc::EINTR));
-    let (all_signals, mut mask) = (u64::MAX, 0_u64);
-    let set_mask = |new: *const u64, old: *mut u64| {
-        // SAFETY: each pointer is null, or that of a mask of 8 bytes.
-        unsafe { call_unstaged!(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, new, old, 8) }
-    };
-    // SAFETY: the stack is mapped until the child has exited, and no handler of the program runs on it.
-    unsafe {
-        let (protection, flags) =
-            (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
-        let stack = call_unstaged!(libc::SYS_mmap, 0, CHILD_STACK_BYTES, protection, flags, -1);
-        let stack_end =
-            ptr::without_provenance_mut(check_result(stack)? as usize + CHILD_STACK_BYTES);
-        set_mask(&all_signals, &mut mask);
-        let flags = libc::CLONE_VM | libc::CLONE_VFORK;
-        let pid = libc::clone(run_child, stack_end, flags, (&raw mut result).cast());
-        if pid > 0 {
-            call_unstaged!(libc::SYS_wait4, pid, 0, libc::__WCLONE);
-        }
-        set_mask(&mask, ptr::null_mut());
-        call_unstaged!(libc::SYS_munmap, stack, CHILD_STACK_BYTES);
-    }
-    result
-}
-
 #[inline(never)]
 fn renew_lease() {
     let _errno = SavedErrno::save();
     // A restore changes the agent's address.
     let _call = ActiveCall::begin();
     let result = match request_lease() {
-        Err(Errno(libc::EMFILE)) => request_lease_in_child(),
+        Err(Errno(libc::EMFILE)) => run_with_free_descriptor(TaskKind::Process, request_lease),
         result => result,
     };
     // SAFETY: the kernel only reads the interval.

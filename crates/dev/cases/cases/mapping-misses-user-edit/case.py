@@ -9,7 +9,7 @@ with input_path.open("r+") as file:
 release_path.touch()
 result = get_job_result(job)
 has_message = 'another process has changed "input"' in job.stderr_path.read_text()
-compare_values("mapping", ((0, "new"), False) if is_control else ((2, ""), True), (result, has_message))
+compare_values("mapping", ((0, "new"), not is_control), (result, has_message))
 
 input_path, release_path = create_directory("append") / "input", work_directory / "append-release"
 input_path.write_text("old")

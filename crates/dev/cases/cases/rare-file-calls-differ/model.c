@@ -51,6 +51,20 @@ int main(int argc, char **argv) {
         int descriptor = open("tree", O_RDONLY | O_DIRECTORY);
         print_result(fgetxattr(descriptor, "user.project", value, sizeof value));
         printf("%s %d ", value, flistxattr(descriptor, NULL, 0) == listxattr("tree", NULL, 0));
+        int flags = 0;
+        print_result(ioctl(descriptor, FS_IOC_GETFLAGS, &flags));
+        printf("%x ", flags);
+    } else if (is_variant("descriptor-limit")) {
+        struct stat status;
+        int descriptors[256], descriptor_count = 0;
+        REQUIRE(!setrlimit(RLIMIT_NOFILE, &(struct rlimit){256, 256}));
+        while ((descriptors[descriptor_count] = open("/dev/null", O_RDONLY)) >= 0) descriptor_count++;
+        print_result(stat("input", &status));
+        print_result(mkdir("new", 0755));
+        print_result(rename("input", "new/input"));
+        print_result(access("new/input", F_OK));
+        print_result(open("new/input", O_RDONLY));
+        while (descriptor_count > 0) close(descriptors[--descriptor_count]);
     } else if (is_variant("fork-during-call")) {
         /* An image of a process is possible only while this count is 0. */
         volatile unsigned *call_count = dlsym(RTLD_DEFAULT, "respare_staging_call_count");

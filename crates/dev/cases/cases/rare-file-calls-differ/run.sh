@@ -3,7 +3,7 @@
 # shellcheck disable=SC1091,SC2154
 source "$(dirname "$0")/../common/common.sh"
 source "$common_directory/job_events.sh"
-mpicc.openmpi -O1 -w -D_GNU_SOURCE -pthread -I"$common_directory" "$case_directory/model.c" -o "$model"
+mpicc.mpich -O1 -w -D_GNU_SOURCE -pthread -I"$common_directory" "$case_directory/model.c" -o "$model"
 export REQUEST_FILE=$work_directory/request FIFO_FILE=$work_directory/fifo
 mkfifo "$FIFO_FILE"
 
@@ -13,6 +13,8 @@ run_job() {
     mkdir -p tree/leaf
     touch input tree/leaf/file
     python3 -c 'import os; os.setxattr("tree", "user.project", b"ocean")' || exit 2
+    # Not every file system has this flag.
+    chattr +d tree 2> /dev/null || true
     timeout -k 5 60 "$@" "$model" "$variant" < /dev/null > "$PWD.stdout" 2> "$PWD.stderr" &
     if [[ $variant = raw-* ]]; then
         wait_until test -e "$REQUEST_FILE"
@@ -25,10 +27,10 @@ run_job() {
     cat "$PWD.stdout"
 }
 
-variants=(invalid-flags linked-directory raw-flock raw-fcntl directory-attributes fork-during-call)
+variants=(invalid-flags linked-directory raw-flock raw-fcntl directory-attributes descriptor-limit fork-during-call)
 [ -z "${CONTROL:-}" ] || variants=(none)
 for variant in "${variants[@]}"; do
-    expected=$(run_job "${mpiexec[@]}" -n 1 | xargs)
+    expected=$(run_job mpiexec.mpich -n 1 | xargs)
     [[ $expected = *status=0*end ]] || { echo "INVALID CASE: mpiexec gave $expected"; exit 2; }
     actual=$(run_job "$respare" run --ranks 1 --failure-timeout 20s -- | xargs)
     if [ "$actual" = "$expected" ]; then echo "$variant: RIGHT: $actual"; continue; fi

@@ -7,7 +7,9 @@ use std::path::Path;
 
 use procfs::process::Process;
 use respare_output_client::protocol::{Operation, PathCall, STAGED_DESCRIPTOR_FLAG};
-use respare_publisher::error::{OutputError, Result, is_disk_full, is_outage_error};
+use respare_publisher::error::{
+    OutputError, Result, is_disk_full, is_file_system_refused, is_outage_error,
+};
 
 use crate::path_calls::is_write_open;
 
@@ -49,6 +51,10 @@ fn concerns_open_file(operation: &Operation) -> bool {
 /// Returns whether the error `cause` of `operation` is one for the program. `staging` is the job's
 /// staging directory.
 pub fn is_program_error(operation: &Operation, cause: &io::Error, staging: &Path) -> bool {
+    if cause.raw_os_error() == Some(libc::EACCES) {
+        return !matches!(operation, Operation::Path(PathCall::ReportFailedWrite { .. }))
+            && !is_file_system_refused(staging);
+    }
     // A descriptor is stale in a plain run too, once another host has removed its file.
     is_caused_by_call(cause)
         || cause.kind() == io::ErrorKind::StaleNetworkFileHandle

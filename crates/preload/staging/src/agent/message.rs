@@ -7,11 +7,13 @@ use core::iter;
 use libc::{EIO, ENAMETOOLONG, sockaddr_un, socklen_t};
 use respare_interpose::{Errno, PATH_MAX, SavedErrno, TextBuffer};
 
+use super::{TaskKind, run_with_free_descriptor};
 use crate::buffers::Buffer;
 use crate::call_state::call_uncancellably;
 use crate::environment::{MAX_SOCKET_NAME_BYTES, get_client_id, get_socket_name, has_agent};
 use crate::identity::FileId;
 use crate::kernel::{self, OwnedDescriptor, repeat_interrupted};
+use crate::system_calls::call_kernel_directly;
 use crate::{Result, Text, descriptors};
 
 /// The variants of `Operation` that this library sends.
@@ -94,11 +96,24 @@ impl<const CAPACITY: usize> Packet<CAPACITY> {
 
     fn send_and_receive(&mut self) -> Result<()> {
         let _errno = SavedErrno::save();
-        let (address, length) = create_address(b"").ok_or(Errno(EIO))?;
+        let socket_type = libc::SOCK_SEQPACKET | libc::SOCK_CLOEXEC;
         // SAFETY: the call takes no pointer.
-        let socket =
-            unsafe { libc::socket(libc::AF_UNIX, libc::SOCK_SEQPACKET | libc::SOCK_CLOEXEC, 0) };
-        let _connection = OwnedDescriptor::from_result(socket.into())?;
+        let socket = unsafe { libc::socket(libc::AF_UNIX, socket_type, 0) };
+        match OwnedDescriptor::from_result(socket.into()) {
+            Ok(_connection) => self.exchange_on_socket(socket),
+            // A call such as `stat` or `unlink` needs no descriptor in a plain run.
+            Err(Errno(libc::EMFILE)) => run_with_free_descriptor(TaskKind::Thread, || {
+                let arguments = pack_arguments!(libc::AF_UNIX, socket_type);
+                // SAFETY: the call takes no pointer. The thread's exit closes the socket.
+                let socket = unsafe { call_kernel_directly(libc::SYS_socket, &arguments) };
+                self.exchange_on_socket(kernel::check_result(socket)? as c_int)
+            }),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn exchange_on_socket(&mut self, socket: c_int) -> Result<()> {
+        let (address, length) = create_address(b"").ok_or(Errno(EIO))?;
         // SAFETY: `address` has `length` bytes.
         let connect = || unsafe { libc::connect(socket, (&raw const address).cast(), length) };
         // SAFETY: the call only reads the request.

@@ -1,11 +1,13 @@
 //! The client of the agent's socket; see staging's `location.rs` and `path_calls.rs`.
 
+mod descriptor_limit;
 mod message;
 mod path_calls;
 
 use libc::EPERM;
 use respare_interpose::{Errno, SavedErrno, TextBuffer};
 
+pub(crate) use self::descriptor_limit::{TaskKind, run_with_free_descriptor};
 pub(crate) use self::message::{Message, Operation, Outcome, Packet, create_address};
 pub(crate) use self::path_calls::{
     CallKind, PathCall, forward_call, forward_descriptor, forward_pair, resolve_call,

@@ -137,6 +137,7 @@ fn put_path(message: &mut Message, directory: c_int, path: &[u8], access: Access
         is_base_removed = read_working_directory(&mut base);
     } else if is_relative {
         kernel::read_descriptor_path(directory, &mut base);
+        is_base_removed = base.ends_with(b" (deleted)");
     }
     message.packet.put_text(&base)?;
     message.packet.put_text(path)?;

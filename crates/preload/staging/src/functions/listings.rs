@@ -1,7 +1,7 @@
 //! Lists directories. A descriptor of a staged directory refers to a listing, which the agent updates
 //! on request.
 
-use core::ffi::{CStr, c_int, c_long};
+use core::ffi::{CStr, c_int, c_long, c_ulong};
 
 use libc::{DIR, O_RDONLY};
 use respare_interpose::{SavedErrno, interpose};
@@ -77,6 +77,14 @@ pub(crate) fn inspect_directory<T>(descriptor: c_int, inspect: impl FnOnce(c_int
     let directory = directory.or_else(|| open(libc::O_PATH));
     drop(saved_errno);
     inspect(directory.as_ref().map_or(descriptor, OwnedDescriptor::get_number))
+}
+
+/// Returns whether `request` of `ioctl` only reads attributes of a file, as `FS_IOC_GETFLAGS` and
+/// `FS_IOC_FSGETXATTR` do.
+pub(crate) fn is_attribute_query(request: c_ulong) -> bool {
+    const DIRECTION_MASK: c_ulong = 0xe000_0000;
+    request & DIRECTION_MASK == libc::FS_IOC_GETFLAGS & DIRECTION_MASK
+        && matches!((request >> 8) as u8, b'f' | b'X')
 }
 
 type StatusFunction = unsafe extern "C" fn(Text, *mut libc::stat) -> c_int;

@@ -14,6 +14,7 @@ use respare_interpose::{ReturnValue, borrow_text};
 pub(crate) use self::attributes::{changes_ownership, has_explicit_times, stage_descriptor};
 #[cfg(target_arch = "x86_64")]
 pub(crate) use self::listings::scandir;
+pub(crate) use self::listings::{inspect_directory, is_attribute_query};
 pub(crate) use self::paths::read_working_directory;
 #[cfg(target_arch = "x86_64")]
 pub(crate) use self::tree_walk::{EntryKind, Visitor, walk_if_staged};

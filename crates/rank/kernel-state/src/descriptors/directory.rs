@@ -65,11 +65,12 @@ impl Directory {
         locations: &Locations,
     ) -> Result<Self, Obstacle> {
         let first = group[0];
-        let is_staged = first.path.to_string_lossy().contains(STAGING_MARKER);
+        let resolve_path = || std::fs::canonicalize(format!("/proc/self/fd/{}/.", first.number));
+        // The rename of an unstaged directory to a staged name removes it.
+        let is_staged = first.path.to_string_lossy().contains(STAGING_MARKER)
+            || !is_linked(first) && resolve_path().is_ok();
         // The kernel's path of a listing outlasts a rename or a removal of its directory.
-        let path = match is_staged
-            .then(|| std::fs::canonicalize(format!("/proc/self/fd/{}/.", first.number)))
-        {
+        let path = match is_staged.then(resolve_path) {
             Some(Err(error))
                 if matches!(
                     error.kind(),
@@ -95,7 +96,7 @@ impl Directory {
                 return Err(descriptor.refuse("a directory that it has partly read"));
             }
         }
-        let location = locations.classify_path(&first.path);
+        let location = locations.classify_path(if is_linked(first) { &first.path } else { &path });
         let path = match location {
             Location::Generated => translate_generated_path(first)?,
             _ => path,
