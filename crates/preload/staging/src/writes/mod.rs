@@ -21,6 +21,7 @@ use self::order::report_write;
 use crate::call_state::get_thread_state;
 use crate::deferred_errors::check_write_during_exit;
 use crate::failures::{check_failed_change, check_preallocation};
+use crate::functions::{inspect_directory, is_attribute_query};
 use crate::kernel::{self, Arguments};
 use crate::reads::read_watched;
 use crate::streams::{Stream, replace_stream_function};
@@ -261,7 +262,9 @@ interpose! {
         |next| read_watched(source, || log_change(file, Some(0), || next(source, from, file, to, size, flags)));
 
     fn ioctl(file: c_int, request: c_ulong, argument: Opaque) -> c_int = |next| {
-        if !is_clone_request(request) {
+        if is_attribute_query(request) {
+            return inspect_directory(file, |file| next(file, request, argument));
+        } else if !is_clone_request(request) {
             return next(file, request, argument);
         }
         let result = call_for(Caller::Syscall, libc::SYS_ioctl, pack_arguments!(file, request, argument));
