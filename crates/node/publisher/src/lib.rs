@@ -5,11 +5,7 @@
 //! |---|---|
 //! | A job takes and releases the directory | `claim`, `liveness`, `voter_addresses`, `completion`, `file_system`, `group_access`, `last_message` |
 //! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `patch_writer`, `sealed_content`, `durability`, `progress`, `rename_records`, `directory_attributes`, `input_permissions`, `foreign_groups`, `group_sources`, `identity`, `identity_tables`, `publishing_lock`, `replacement`, `open_paths`, `remote`, `retention` |
-<<<<<<< HEAD
-//! | Other writers lose nothing | `revision`, `other_writers`, `appends`, `displaced_files`, `fenced_publisher`, `late_publication`, `exclusive_names`, `directory_inodes`, `outside_directory_changes` |
-=======
-//! | Other writers lose nothing | `revision`, `other_writers`, `appends`, `displaced_files`, `fenced_publisher`, `late_publication`, `late_conflict`, `exclusive_names`, `outside_directory_changes` |
->>>>>>> main
+//! | Other writers lose nothing | `revision`, `other_writers`, `appends`, `displaced_files`, `fenced_publisher`, `late_publication`, `late_conflict`, `exclusive_names`, `directory_inodes`, `outside_directory_changes` |
 //! | Every version of a file is shown in order | `journal`, `versions`, `replay`, `replay_writer`, `version_content` |
 //! | Stdout is published | `stdout_publisher`, `merger`, `last_stdout`, `log_replacement`, `spool`, `blocking_writer` |
 //! | File operations that all hosts see alike | `directory`, `long_markers`, `attributes`, `extended_attributes`, `file_copy`, `holes`, `file_layout`, `nfs`, `change_time`, `shared_log` |
