@@ -32,4 +32,4 @@ rename that meets unsealed changes.
 
 ## Test
 
-Case `held-directory-misses-user-rename`.
+Cases `held-directory-misses-user-rename` and `regions-restore-enters-replacement-of-working-directory`.

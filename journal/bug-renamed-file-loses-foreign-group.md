@@ -21,8 +21,14 @@ consults an existing entry of the same name.
 
 ## Fix
 
-Open. The finder proposes: Rename the published inode, or remove the group's permissions where its group cannot be kept.
+The publisher gives the new name the published inode, as it does for a file that another process holds open, and first
+updates that in place if the program has changed it. Left: a file that is created in a setgid directory and moved out in one
+epoch (`file-moved-out-of-setgid-directory-loses-group`), and an epoch whose journal has overflowed.
+
+## Cost
+
+Such a file is read once more, and its changes are written in place.
 
 ## Test
 
-Case `renamed-file-loses-foreign-group`, which is expected to fail.
+Case `renamed-file-loses-foreign-group`.

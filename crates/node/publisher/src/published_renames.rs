@@ -201,8 +201,17 @@ impl<'a> ChangeWriter<'a> {
         })
     }
 
+    /// Returns whether the published `file` has a group that the new file of `step` could not get.
+    fn has_foreign_group(&self, step: &Step, file: &fs::Metadata) -> Result<bool> {
+        let Some(attributes) = step.get_attributes() else { return Ok(false) };
+        let result = self.directory.keep_foreign_group(attributes, file);
+        let path = self.directory.get_published_path(step.version.name);
+        Ok(result.context("inspect", &path)?.group_id != attributes.group_id)
+    }
+
     /// Returns the old length of the published file that `step`, the first of its name, changes before a later step
-    /// renames it, if another process may have that file open for writing. It then has to keep its inode.
+    /// renames it, if that file has a foreign group, or another process may have it open for writing. It then has to
+    /// keep its inode.
     pub(crate) fn find_attached_length(&self, replay: &Replay, step: &Step) -> Result<Option<u64>> {
         let (name, Some(end @ ChangeKind::Replace { .. })) = (step.version.name, step.end) else {
             return Ok(None);
@@ -228,12 +237,12 @@ impl<'a> ChangeWriter<'a> {
         let is_in_place = self.lock.is_interrupted(name)?
             || file.nlink() == 1
                 && [length, step.get_length()].contains(&file.len())
-                && is_attached();
+                && (self.has_foreign_group(step, &file)? || is_attached());
         Ok(is_in_place.then_some(length))
     }
 
-    /// Makes `path` a link of the published file that `step` renames, if another process may have that open
-    /// for writing, and has at most appended to it. Returns whether it has.
+    /// Makes `path` a link of the published file that `step` renames, if that has a foreign group, or another process
+    /// may have it open for writing and has at most appended to it. Returns whether it has.
     pub(crate) fn link_renamed_file(
         &self,
         replay: &Replay<'a>,
@@ -246,9 +255,16 @@ impl<'a> ChangeWriter<'a> {
             return Ok(false);
         };
         let (source_path, length) = (self.directory.get_published_path(source), step.get_length());
+        // A file with further links is the sealed one, or one that a rank still reads.
+        let file = self.directory.find_published_metadata(source)?;
+        let Some(file) = file.filter(|file| file.is_file() && file.nlink() == 1) else {
+            return Ok(false);
+        };
+        let has_foreign_group = self.has_foreign_group(step, &file)?;
         let is_unchanged = |file: &fs::Metadata| {
             let found = Attributes::from_metadata(file);
-            (found.mode, found.group_id) == (attributes.mode, attributes.group_id)
+            found.mode == attributes.mode
+                && (found.group_id == attributes.group_id || has_foreign_group)
                 && match step.is_partial {
                     // Such a version has the time of a later one.
                     true => file.len() == length,
@@ -258,10 +274,8 @@ impl<'a> ChangeWriter<'a> {
                     }
                 }
         };
-        // A file with further links is the sealed one, or one that a rank still reads.
-        let file = self.directory.find_published_metadata(source)?;
-        if !file.is_some_and(|file| file.is_file() && file.nlink() == 1 && is_unchanged(&file))
-            || !self.may_have_writer(&source_path, length)
+        if !is_unchanged(&file)
+            || !(has_foreign_group || self.may_have_writer(&source_path, length))
         {
             return Ok(false);
         }
