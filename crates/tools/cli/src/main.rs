@@ -88,6 +88,8 @@ enum InternalCommand {
     LauncherTask {
         #[arg(long)]
         detached: bool,
+        #[arg(long)]
+        group_id: Option<u32>,
         socket_name: String,
     },
     #[command(name = run::SIGNAL_TASK_SUBCOMMAND)]
@@ -105,6 +107,7 @@ enum InternalCommand {
     #[command(name = respare_process_manager::LAUNCHER_PROXY_SUBCOMMAND)]
     MpiProxy {
         namespace: String,
+        launcher_directory: std::path::PathBuf,
         #[arg(value_delimiter = ',')]
         worker_rank_counts: Vec<u32>,
     },
@@ -202,7 +205,9 @@ fn run_internal_command(command: InternalCommand) -> anyhow::Result<ExitCode> {
             verify_interruption::wait_for_cleanup(cleanup_pid, signal)
         }
         TraceBatchScript { script_pid } => run::run_tracer(script_pid),
-        LauncherTask { detached, socket_name } => run::run_launcher_task(&socket_name, detached),
+        LauncherTask { detached, group_id, socket_name } => {
+            run::run_launcher_task(&socket_name, detached, group_id)
+        }
         SignalTask { launcher_pid } => run::run_signal_task(launcher_pid),
         RequestSpare(arguments) => run::request_spare(arguments),
         SrunStep { output_directory, arguments } => {
@@ -220,10 +225,14 @@ fn run_internal_command(command: InternalCommand) -> anyhow::Result<ExitCode> {
         PmixServer => respare_process_manager::run_pmix_server(),
         ReleaseAllocation(arguments) => Ok(agent::release_allocation(arguments)),
         SlurmTask(arguments) => slurm_task::execute_agent(arguments),
-        MpiProxy { namespace, worker_rank_counts } => {
-            respare_process_manager::run_launcher_proxy(&namespace, &worker_rank_counts)
-                .map(|()| ExitCode::SUCCESS)
-                .map_err(Into::into)
+        MpiProxy { namespace, launcher_directory, worker_rank_counts } => {
+            respare_process_manager::run_launcher_proxy(
+                &namespace,
+                &launcher_directory,
+                &worker_rank_counts,
+            )
+            .map(|()| ExitCode::SUCCESS)
+            .map_err(Into::into)
         }
     }
 }
