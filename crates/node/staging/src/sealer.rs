@@ -229,6 +229,9 @@ impl Sealer {
                         continue;
                     }
                     let kind = check_base(&result).and(result)?;
+                    if let Some(published) = published.filter(|_| kind.is_some() && is_published) {
+                        workspace.check_simultaneous_edit(name, &entry, &published)?;
+                    }
                     // The publisher detects growth after this check.
                     if let Some(max_length) = max_length.filter(|_| kind.is_some()) {
                         check_sole_writer(workspace, name, max_length)?;
@@ -311,7 +314,7 @@ impl Sealer {
         let (held, mapped) = (select_names(|it| it.is_open), select_names(|it| it.is_mapped));
         for name in held.union(&self.held_names) {
             match mapped.contains(name) || self.mapped_names.contains(name) {
-                true => workspace.check_held_copy(name)?,
+                true => workspace.check_mapped_copy(name)?,
                 false => workspace.refresh_held_copy(name)?,
             }
         }
