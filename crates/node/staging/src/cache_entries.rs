@@ -87,16 +87,24 @@ pub fn remove_revision(entry_path: &Path) -> io::Result<()> {
     }
 }
 
+/// Returns whether `path` has the revision of the cut of `epoch`, or `None` if the job may have changed it since.
+fn compare_revision(entry_path: &Path, path: &Path, epoch: Epoch) -> Option<bool> {
+    let value = get_revision_path(entry_path).read_link().ok()?;
+    let (last_epoch, revision) = value.to_str()?.split_once(' ')?;
+    let is_equal =
+        Revision::parse(revision)? == Revision::from_metadata(&path.symlink_metadata().ok()?);
+    (Epoch(last_epoch.parse().ok()?) < epoch && !get_epochs_path(entry_path).exists())
+        .then_some(is_equal)
+}
+
 /// Returns whether `path` has changed since the cut of `epoch`, but not through the job.
 pub fn has_only_foreign_changes(entry_path: &Path, path: &Path, epoch: Epoch) -> bool {
-    let compare_revision = || {
-        let value = get_revision_path(entry_path).read_link().ok()?;
-        let (last_epoch, revision) = value.to_str()?.split_once(' ')?;
-        let is_changed =
-            Revision::parse(revision)? != Revision::from_metadata(&path.symlink_metadata().ok()?);
-        Some(is_changed && Epoch(last_epoch.parse().ok()?) < epoch)
-    };
-    compare_revision() == Some(true) && !get_epochs_path(entry_path).exists()
+    compare_revision(entry_path, path, epoch) == Some(false)
+}
+
+/// Returns whether no process has changed `path` since the cut of `epoch`.
+pub fn has_saved_revision(entry_path: &Path, path: &Path, epoch: Epoch) -> bool {
+    compare_revision(entry_path, path, epoch) == Some(true)
 }
 
 /// Call it when the entry is removed.

@@ -8,6 +8,7 @@
 //! The agent that applies the log can be paused, and resume after another one has applied it and
 //! started ranks. It therefore reaches every path through a link to `/`, which its successor removes.
 
+mod displaced_versions;
 mod in_place;
 mod reordering;
 
@@ -34,6 +35,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
+use self::displaced_versions::{DisplacedVersions, Displacement, release_versions};
 use self::in_place::InPlaceUndo;
 use crate::append_log::{ForeignAppends, fence_log, list_logs, remove_logs};
 use crate::cache_entries;
@@ -332,6 +334,7 @@ impl UndoLog {
         }
         entries.sort_unstable();
         let root = directory.parent().expect("a log lies in a root");
+        let mut displaced_versions = DisplacedVersions::new(directory, link);
         for (Reverse(generation), _, entry_path) in entries {
             if let Some((path, original, content)) = read_entry(&entry_path)? {
                 // `path` was canonical, so it now names another file, which can be the user's.
@@ -354,10 +357,16 @@ impl UndoLog {
                     && (self.resumed_epoch == Epoch(0)
                         || !matches!(original, Original::UncopiedFile { .. }))
                 {
-                    let path = link.get_path(&path);
-                    let entry_path = link.get_path(&entry_path);
+                    let is_saved =
+                        cache_entries::has_saved_revision(&entry_path, &path, self.resumed_epoch);
+                    let keep_version = &mut || {
+                        if !is_saved {
+                            displaced_versions.add_version(&path, Displacement::Name);
+                        }
+                    };
+                    let (path, entry_path) = (link.get_path(&path), link.get_path(&entry_path));
                     run_with_writable_parent(&path, || {
-                        restore_original(&entry_path, &path, original, content)
+                        restore_original(&entry_path, &path, original, content, keep_version)
                     })?;
                 }
                 self.remove_applied_entry(&entry_path, link)?;
@@ -450,6 +459,7 @@ pub fn remove_undo_log(job: JobId) {
     let log = UndoLog::new(&UnstagedDirectories::new(&[]), job, Generation(0));
     for directory in log.search_directories() {
         if is_own_directory(&directory).unwrap_or(false) {
+            release_versions(&directory);
             let _ = fs::remove_dir_all(directory);
         }
     }
@@ -544,14 +554,17 @@ pub fn run_with_writable_parent(
     }
 }
 
+/// It calls `keep_version` before it removes or replaces the entry at `path`.
 fn restore_original(
     entry_path: &Path,
     path: &Path,
     original: Original,
     mut content: BufReader<File>,
+    keep_version: &mut dyn FnMut(),
 ) -> io::Result<()> {
     // A directory can hold the files of other jobs.
-    let remove_path = || {
+    let mut remove_path = || {
+        keep_version();
         let result = match find_entry(path)? {
             Some(entry) if entry.is_dir() => fs::remove_dir(path),
             _ => fs::remove_file(path),
@@ -617,6 +630,7 @@ fn restore_original(
                 if find_entry(path)?.is_some_and(|entry| entry.is_dir()) {
                     remove_path()?;
                 }
+                keep_version();
                 file.persist(path)?;
             }
         }
@@ -735,7 +749,7 @@ mod tests {
         assert_eq!(fs::read_to_string(&paths[1]).unwrap(), "original");
         paths.iter().for_each(|path| fs::write(path, "current").unwrap());
         for (path, original, content) in entries {
-            let _ = restore_original(&directory, &paused_link.get_path(&path), original, content);
+            let _ = restore_original(&directory, &paused_link.get_path(&path), original, content, &mut || {});
             assert_eq!(fs::read_to_string(path).unwrap(), "current");
         }
         assert!(!paused_link.remove().unwrap());

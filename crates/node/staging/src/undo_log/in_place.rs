@@ -14,6 +14,7 @@ use respare_publisher::error::IoTolerance;
 use respare_publisher::file_system::is_shareable;
 use respare_publisher::other_writers::has_writer;
 
+use super::displaced_versions::{DisplacedVersions, Displacement};
 use super::{Original, RootLink, UndoLog, read_entry, run_with_writable_parent, write_entry};
 use crate::append_log::{fence_log, list_logs, parse_records, read_logs};
 use crate::cache_entries;
@@ -96,6 +97,7 @@ pub(super) struct InPlaceUndo<'a> {
     search_deadline: Option<Instant>,
     /// The files whose restore can affect other processes or hard links.
     inexact_paths: Vec<PathBuf>,
+    displaced_versions: DisplacedVersions<'a>,
 }
 
 impl<'a> InPlaceUndo<'a> {
@@ -111,6 +113,7 @@ impl<'a> InPlaceUndo<'a> {
             close_deadline: None,
             search_deadline: None,
             inexact_paths: Vec::new(),
+            displaced_versions: DisplacedVersions::new(directory, link),
         };
         for history in InodeHistory::list_histories(&link.get_path(directory))?.iter().rev() {
             if history.generation < log.generation {
@@ -225,10 +228,10 @@ impl<'a> InPlaceUndo<'a> {
         let logs = self.fence_writes(path, entries, deadline)?;
         let writes = logs.as_deref().and_then(parse_records);
         let is_logged = writes.is_some();
-        let foreign_writes =
-            InodeHistory::revert_content(version, &self.link.get_path(path), writes)?;
-        if foreign_writes == ForeignWrites::PossiblyUndone {
-            self.inexact_paths.push(path.into());
+        let displaced_version = self.displaced_versions.add_version(path, Displacement::Content);
+        match InodeHistory::revert_content(version, &self.link.get_path(path), writes)? {
+            ForeignWrites::PossiblyUndone => self.inexact_paths.push(path.into()),
+            ForeignWrites::Kept => displaced_version.map_or(Ok(()), fs::remove_dir_all).unwrap_or(()),
         }
         Ok(Reversion::InPlace { is_logged })
     }

@@ -51,22 +51,27 @@ fn hash_text(hash: u64, text: &[u8]) -> u64 {
 fn format_entry_path<'a>(name: &[u8], path: &'a mut PathBuffer) -> Option<&'a CStr> {
     let (job, _) = split_staging_path(OUTSIDE_FLAG_PATH.get_bytes())?.1.split_before(b'/');
     path.assign_parts(&[TEMPORARY_DIRECTORY.get_bytes(), b"/.respare-undo-", job]).ok()?;
-    // Another user's links could lead the records to any file.
+    // Another user's links could lead the records to any file, and that user can create an absent directory.
     let directory =
         kernel::read_status_at(libc::AT_FDCWD, path.as_c_str(), libc::AT_SYMLINK_NOFOLLOW);
     // SAFETY: the call has no arguments.
     let user_id = unsafe { call_unstaged!(libc::SYS_geteuid) } as libc::uid_t;
-    if directory.is_ok_and(|directory| directory.st_uid != user_id) {
+    if !directory.is_ok_and(|directory| directory.st_uid == user_id) {
         return None;
     }
     path.append_text(b"/links/").and_then(|()| path.append_text(name)).ok()?;
     Some(path.as_c_str())
 }
 
+/// Writes the path of `descriptor`. Returns whether that is an unstaged name.
+fn read_unstaged_path(descriptor: c_int, path: &mut PathBuffer) -> bool {
+    kernel::read_descriptor_path(descriptor, path);
+    path.starts_with(b"/") && !is_staging_path(path)
+}
+
 /// Writes the path of the link to the log of `descriptor`, which need not exist.
 pub(super) fn format_link_path(descriptor: c_int, path: &mut PathBuffer) -> Option<&CStr> {
-    kernel::read_descriptor_path(descriptor, path);
-    if !path.starts_with(b"/") || is_staging_path(path) {
+    if !read_unstaged_path(descriptor, path) {
         return None;
     }
     let key = hash_text(hash_text(0xcbf2_9ce4_8422_2325, get_socket_name()), path);
@@ -85,7 +90,8 @@ pub(super) fn has_entry(name: &[u8]) -> bool {
 
 #[inline(never)]
 pub(super) fn is_unstaged_file(descriptor: c_int) -> bool {
-    format_link_path(descriptor, &mut allocate_path()).is_some()
+    split_staging_path(OUTSIDE_FLAG_PATH.get_bytes()).is_some()
+        && read_unstaged_path(descriptor, &mut allocate_path())
         && kernel::is_regular_file(descriptor)
 }
 

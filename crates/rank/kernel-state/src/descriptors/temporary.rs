@@ -204,7 +204,7 @@ fn capture_content(
             )))
         }
         FileType::RegularFile => {
-            scratch_table.add_name(path, status);
+            scratch_table.add_changed_name(path, status);
             Ok(Content::File)
         }
         FileType::Fifo | FileType::Socket => Ok(Content::Special { mode: status.st_mode }),

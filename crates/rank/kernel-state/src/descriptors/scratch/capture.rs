@@ -116,6 +116,7 @@ impl<'a> ScratchTable<'a> {
                 needs_new_inode: false,
                 has_lock: false,
                 is_kept: false,
+                is_unlisted: true,
                 content: Content::Unneeded,
             };
             self.files.push(ListedFile {
@@ -194,8 +195,14 @@ impl<'a> ScratchTable<'a> {
         self.pipes.push((descriptor.get_inode(), descriptor.path.clone()));
     }
 
+    /// Adds the regular file at `path`, which the rank has changed.
+    pub fn add_changed_name(&mut self, path: &Path, status: &Stat) {
+        let index = self.add_name(path, status);
+        self.files[index].file.is_unlisted = false;
+    }
+
     /// Adds the regular file at `path`, whose content the caller has not opened.
-    pub fn add_name(&mut self, path: &Path, status: &Stat) -> usize {
+    fn add_name(&mut self, path: &Path, status: &Stat) -> usize {
         self.add_file(path, status.st_ino, Some(status), true, Source::Path(SavedPath::new(path)))
     }
 

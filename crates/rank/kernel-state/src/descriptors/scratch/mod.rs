@@ -5,6 +5,7 @@
 
 mod capture;
 mod content;
+mod foreign;
 mod restore;
 mod sharing;
 
@@ -65,8 +66,10 @@ pub struct ScratchFile {
     needs_new_inode: bool,
     /// Whether any rank has a lock on it.
     has_lock: bool,
-    /// Whether the restore leaves the file as it is.
+    /// Whether the restore leaves the file's content as it is.
     is_kept: bool,
+    /// Whether the ranks that hold it have not changed any of its names.
+    is_unlisted: bool,
     content: Content,
 }
 
@@ -79,11 +82,13 @@ impl ScratchFile {
         }
     }
 
-    /// Makes a restore leave the file as it is, if it is not locked and all its names are among `paths`.
+    /// Makes a restore leave the file's content as it is, if all its names are among `paths`.
     pub fn keep_if_listed(&mut self, paths: &std::collections::HashSet<&std::path::Path>) {
         let is_listed =
             |name: &SavedPath| paths.contains(name.as_path()) && name.as_path().is_file();
-        if !self.has_lock && !self.names.is_empty() && self.names.iter().all(is_listed) {
+        // A locked file gets a new inode under one name.
+        let max_name_count = if self.has_lock { 1 } else { usize::MAX };
+        if (1..=max_name_count).contains(&self.names.len()) && self.names.iter().all(is_listed) {
             self.is_kept = true;
         }
     }

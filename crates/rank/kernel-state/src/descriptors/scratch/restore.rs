@@ -67,10 +67,10 @@ impl<'a> RestoredFiles<'a> {
         let mut offer = Offer { host_id: get_host_id(), process_id, files: Vec::new() };
         for (file, handle) in self.files.iter().zip(&mut self.handles) {
             let mut open_own_file = || {
-                if let (Content::Bytes(_), Some(name)) = (&file.content, file.names.first())
+                if let (Content::Bytes(content), Some(name)) = (&file.content, file.names.first())
                     && (file.is_held || file.has_dependents)
                 {
-                    *handle = Some(name.open_directly(OFlags::PATH)?);
+                    *handle = Some(file.open_named(name, content)?);
                 }
                 if let Some(handle) = handle.as_ref().filter(|_| file.has_dependents) {
                     offer.files.push((file.key, handle.as_raw_fd(), read_file_id(handle)?));
@@ -125,6 +125,10 @@ impl ScratchFile {
         let Content::Bytes(content) = &self.content else { return Ok(None) };
         let mut file = match (&self.names[..], &self.placement) {
             _ if self.is_kept => return Ok(None),
+            // See `open_named`.
+            ([first, ..], _) if self.is_unlisted && first.open_directly(OFlags::PATH).is_ok() => {
+                return Ok(None);
+            }
             ([first, others @ ..], _) => {
                 self.create_named(first, content)?;
                 others.iter().try_for_each(|name| create_link(first, name))?;
@@ -134,14 +138,21 @@ impl ScratchFile {
                 let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
                 rustix::fs::memfd_create(name.as_path(), flags)?.into()
             }
-            ([], Placement::Directory(directory)) => (directory.as_ref().map(SavedPath::as_path))
-                .filter(|path| path.is_dir())
-                .map_or_else(tempfile::tempfile, tempfile::tempfile_in)?,
+            ([], Placement::Directory(_)) => self.create_unlinked_file()?,
         };
         self.fill_file(&mut file, content)?;
         // The kernel refuses this seal once a mapping exists, and the others would prevent one.
         self.add_seals(&file, SealFlags::WRITE)?;
         reopen_descriptor(file, OFlags::PATH).map(Some)
+    }
+
+    pub(super) fn create_unlinked_file(&self) -> io::Result<File> {
+        match &self.placement {
+            Placement::Directory(Some(path)) if path.as_path().is_dir() => {
+                tempfile::tempfile_in(path.as_path())
+            }
+            _ => tempfile::tempfile(),
+        }
     }
 
     /// Adds those of its seals that are in `mask`.
@@ -155,7 +166,7 @@ impl ScratchFile {
         Ok(())
     }
 
-    fn fill_file(&self, file: &mut File, content: &SparseBytes) -> io::Result<()> {
+    pub(super) fn fill_file(&self, file: &mut File, content: &SparseBytes) -> io::Result<()> {
         let mut start = 0;
         for hole in &content.holes {
             file.write_all_at(&content.bytes[start..hole.start], start as u64)?;
@@ -170,7 +181,7 @@ impl ScratchFile {
     }
 
     /// The agent does not see this call, so its undo log keeps no copy of `file`.
-    fn set_time_directly(&self, file: &OwnedFd) -> io::Result<()> {
+    pub(super) fn set_time_directly(&self, file: &OwnedFd) -> io::Result<()> {
         let (tv_sec, tv_nsec) = self.version.modification_time;
         let times = [libc::timespec { tv_sec, tv_nsec }; 2];
         let arguments = [file.as_raw_fd() as usize, 0, times.as_ptr() as usize, 0];

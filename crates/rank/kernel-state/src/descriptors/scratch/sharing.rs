@@ -37,6 +37,8 @@ struct Holding {
     is_changing: bool,
     is_locked: bool,
     is_input: bool,
+    /// Whether the rank can only read the file, and has not changed any of its names.
+    is_unlisted: bool,
     is_possibly_foreign: bool,
 }
 
@@ -72,6 +74,7 @@ fn describe_holding(listed: &ListedFile) -> Option<Holding> {
         is_changing: listed.is_changing(),
         is_locked: listed.is_locked,
         is_input: listed.is_input,
+        is_unlisted: listed.file.is_unlisted && !listed.is_writable,
         is_possibly_foreign: listed.is_possibly_foreign(),
     })
 }
@@ -148,6 +151,7 @@ pub(super) fn assign_owners(
         }
         listed.file.needs_new_inode = holders.iter().any(|holder| holder.holding.is_changing);
         listed.file.has_lock = holders.iter().any(|holder| holder.holding.is_locked);
+        listed.file.is_unlisted = holders.iter().all(|holder| holder.holding.is_unlisted);
         let is_constant = !listed.file.needs_new_inode
             && holders.iter().all(|holder| holder.holding.is_input || !holder.holding.preference.0);
         // The ranks of two agents can continue on different hosts.

@@ -1,0 +1,63 @@
+//! Restores the held files whose names must keep what another process has written since the cut.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
+
+use respare_output_client::protocol::RESTORED_FILE_PREFIX;
+use rustix::fs::{FileType, OFlags};
+
+use super::content::read_bytes;
+use super::{ScratchFile, SparseBytes};
+use crate::descriptors::file::{FileVersion, SavedPath};
+use crate::descriptors::reopen_descriptor;
+
+/// Gives `name` a new inode with its current content. A paused rank can still hold a lock on the old one.
+fn renew_inode(name: &SavedPath) -> io::Result<()> {
+    let (path, mut file) = (name.as_path(), File::from(name.open_directly(OFlags::RDONLY)?));
+    let directory = path.parent().unwrap_or(path);
+    let mut copy = tempfile::NamedTempFile::with_prefix_in(RESTORED_FILE_PREFIX, directory)?;
+    io::copy(&mut file, copy.as_file_mut())?;
+    let metadata = file.metadata()?;
+    copy.as_file().set_modified(metadata.modified()?)?;
+    copy.as_file().set_permissions(metadata.permissions())?;
+    Ok(copy.persist(path).map(drop)?)
+}
+
+impl ScratchFile {
+    /// Returns whether the file at `name` starts with `content`. An equal one gets the time of the cut, since each
+    /// host's copy of an input has its own.
+    fn adopt_foreign_file(&self, name: &SavedPath, content: &SparseBytes) -> io::Result<bool> {
+        let file = match name.open_directly(OFlags::RDONLY | OFlags::NONBLOCK) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {
+                return Ok(false);
+            }
+            result => result?,
+        };
+        let (status, length) = (rustix::fs::fstat(&file)?, content.bytes.len());
+        if !FileType::from_raw_mode(status.st_mode).is_file()
+            || (status.st_size as usize) < length
+            || read_bytes(&file, length)? != content.bytes
+        {
+            return Ok(false);
+        }
+        Ok(status.st_size as usize > length
+            || FileVersion::new(&status) == self.version
+            || self.set_time_directly(&file).is_ok())
+    }
+
+    /// Returns the handle for the holders of the file, which had `name` and `content` at the cut. If another process
+    /// has rewritten a file that they only read, they get a copy without a name.
+    pub(super) fn open_named(&self, name: &SavedPath, content: &SparseBytes) -> io::Result<OwnedFd> {
+        let is_foreign = self.is_unlisted && !self.is_kept;
+        if is_foreign && !self.adopt_foreign_file(name, content)? {
+            let mut file = self.create_unlinked_file()?;
+            self.fill_file(&mut file, content)?;
+            return reopen_descriptor(file, OFlags::PATH);
+        }
+        if self.has_lock && (is_foreign || self.is_kept) {
+            renew_inode(name)?;
+        }
+        name.open_directly(OFlags::PATH)
+    }
+}
