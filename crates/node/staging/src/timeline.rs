@@ -253,6 +253,7 @@ impl Timeline {
             self.workspace.check_moved_files()?;
         }
         let process_ids = Vec::from_iter(clients.values().flat_map(Client::iterate_process_ids));
+        self.workspace.update_changed_mirrors(&process_ids)?;
         self.workspace.check_removed_links(&process_ids)?;
         self.workspace.mark_held_orphans(&process_ids)?;
         let written = usages.iter().filter(|(_, usage)| usage.access != Access::Read);

@@ -133,6 +133,8 @@ pub struct Workspace {
     /// The inode numbers of the orphans that local processes hold; see `held_orphans.rs`.
     pub held_orphans: BTreeSet<u64>,
     pub removed_links: Vec<RemovedLink>,
+    /// The groups of `copied_links` whose holder local ranks can have changed, with its time at the last seal.
+    pub changed_link_groups: Mutex<BTreeMap<PathBuf, Option<ChangeTime>>>,
     pub directory_handles: DirectoryHandles,
     pub listings: Listings,
     pub held_locks: Mutex<BTreeSet<PathBuf>>,
@@ -159,6 +161,7 @@ impl Workspace {
             recorded_input_directories: BTreeSet::new(),
             held_orphans: BTreeSet::new(),
             removed_links: Vec::new(),
+            changed_link_groups: Mutex::default(),
             histories: Histories::default(),
             journal_writer: JournalWriter::default(),
             initialization: Initialization::default(),

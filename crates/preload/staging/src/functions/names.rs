@@ -27,6 +27,10 @@ unsafe fn stage_pair(
             let _paths = StagedPaths::begin();
             proceed()
         }
+        Ok(Outcome::Done) if kind == CallKind::Link => {
+            crate::identity::record_link((source_at, source), (target_at, target));
+            0
+        }
         Ok(Outcome::Done) => 0,
         Err(error) => error.report_failure(),
     }
