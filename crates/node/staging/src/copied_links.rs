@@ -1,4 +1,5 @@
-//! Ends the job before it publishes a write that the other names of a hard link would miss.
+//! Follows the hard links that the program makes. Where `holders` cannot pass a write on to the other names, it ends
+//! the job before that write is published.
 //!
 //! A link that the program makes is a copy. The names of one such file form a *group*. A member is recognized
 //! by its name and by the identity of all of them, which lasts through renames and which a rollback restores, so no marker needs to be undone.
@@ -9,6 +10,9 @@
 //! copied-links/group-G.written/ID-KEY the same, if a descriptor of that name may have been writable
 //! copied-links/unstaged/ID            the group of an unstaged file, and its revision when it last equalled the others
 //! ```
+
+mod holders;
+mod unstaged_members;
 
 use std::collections::BTreeMap;
 use std::fs::{self, Metadata};
@@ -29,6 +33,9 @@ use respare_publisher::order::NameEvent;
 use respare_publisher::record::Change;
 use respare_publisher::revision::Revision;
 
+use self::holders::has_had_holder;
+use crate::append_log::may_open_input;
+use crate::hard_links::is_file_change;
 use crate::held_orphans::is_open_for_writing;
 use crate::location::{LocatedCall, Location};
 use crate::path_calls::is_write_open;
@@ -165,8 +172,15 @@ impl Workspace {
 
     /// Adds `file`, which has the content of the other members, to `group`.
     fn add_member(&self, group: &Path, file: &NamedFile) -> Result<()> {
-        self.create_marker(&group.join(file.get_marker_name()), file.get_marker_value())?;
+        self.add_member_marker(group, file)?;
         self.write_revision(group, file)
+    }
+
+    fn add_member_marker(&self, group: &Path, file: &NamedFile) -> Result<()> {
+        if file.layer.is_none() {
+            self.record_membership(file.name.as_path(), Some(group))?;
+        }
+        self.create_marker(&group.join(file.get_marker_name()), file.get_marker_value())
     }
 
     fn remove_member_markers(&self, group: &Path, marker_name: &Path) -> Result<()> {
@@ -186,7 +200,13 @@ impl Workspace {
         if read_marker(&marks.join(member.file.get_marker_name()))?.is_some() {
             self.mark_writable(&member.group, file)?;
         }
-        self.create_marker(&member.group.join(file.get_marker_name()), file.get_marker_value())?;
+        self.add_member_marker(&member.group, file)?;
+        // An unstaged member must be the holder, and a staged one needs the working copy.
+        if file.layer.is_some() != member.file.layer.is_some() {
+            self.remove_group_holder(&member.group)?;
+        } else if self.is_group_holder(member)? {
+            self.set_group_holder(&member.group, file)?;
+        }
         match file.get_revision_name() == member.file.get_revision_name() {
             true => Ok(()),
             false => self.write_revision(&member.group, file),
@@ -214,7 +234,39 @@ impl Workspace {
             self.replace_identity(target, Some(source))?;
         }
         self.add_member(&group, &file)?;
-        self.find_named_file(target)?.map_or(Ok(()), |file| self.add_member(&group, &file))
+        let Some(link) = self.find_named_file(target)? else { return Ok(()) };
+        self.add_member(&group, &link)?;
+        match self.find_group_holder(&group)? {
+            Some(_) if link.layer.is_none() => self.remove_group_holder(&group),
+            Some(_) => self.add_known_state(&group, &link.metadata),
+            // No open precedes the next write. The call cannot be repeated, so another worker's election counts.
+            None if is_open_for_writing(&file.path, &[self.journal_writer.process_id])? => {
+                match self.elect_holder(&Member { file, group, is_written: false }, false) {
+                    Err(OutputError::Locked) => Ok(()),
+                    result => result.map(drop),
+                }
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Records that the program has renamed an unstaged file with the further names `paths` to `name`.
+    pub fn record_moved_link<'a>(
+        &self,
+        name: &OutputName,
+        paths: impl Iterator<Item = &'a PathBuf>,
+    ) -> Result<()> {
+        let Some(file) = self.find_staged_file(name)? else { return Ok(()) };
+        let mut group = self.find_member(self.find_staged_file(name)?)?.map(|it| it.group);
+        for path in paths {
+            let Some(link) = NamedFile::find_unstaged(path)? else { continue };
+            let old_group = self.read_revision(&link.get_revision_name())?.map(|it| it.0);
+            let new_group = || self.get_copied_links_path().join(generate_unique_name("group"));
+            let group = group.get_or_insert_with(|| old_group.unwrap_or_else(new_group));
+            self.add_member(group, &file)?;
+            self.add_member(group, &link)?;
+        }
+        Ok(())
     }
 
     fn write_revision(&self, group: &Path, file: &NamedFile) -> Result<()> {
@@ -254,27 +306,30 @@ impl Workspace {
                 is_unstaged(&target.location)
                     || target.entry.as_ref().is_some_and(|entry| entry.metadata.is_file())
             }
-            PathCall::Rename { .. } => {
-                target.entry.is_some()
-                    || is_unstaged(&target.location)
-                    || source.is_some_and(is_unstaged)
-            }
-            PathCall::RemoveFile { .. } => is_unstaged(&target.location),
-            PathCall::Link { .. } => {
-                is_unstaged(&target.location) && source.is_some_and(is_unstaged)
-            }
+            PathCall::ChangeAttributes { .. } => is_unstaged(&target.location),
+            PathCall::Rename { .. } | PathCall::RemoveFile { .. } | PathCall::Link { .. } => true,
             _ => false,
         };
         if !is_relevant || !self.has_copied_links()? {
             return Ok(());
         }
+        // An image installs the content that the file had at the cut.
+        if let (Some(Location::Unstaged(source, _)), Location::Unstaged(path, _)) =
+            (source, &target.location)
+            && is_restored_file(source)
+        {
+            return self.follow_restored_file(source, path);
+        }
         let find_member = |this: &Self, location: &Location| {
             // Only the caller may be unable to reach an unstaged path, and it then gets that error.
             let file = match location {
-                Location::Unstaged(path, _) => path
-                    .symlink_metadata()
-                    .ok()
-                    .and_then(|it| NamedFile::from_unstaged_path(path, it)),
+                Location::Unstaged(path, _) => match path.symlink_metadata() {
+                    Ok(metadata) if metadata.is_file() => {
+                        this.restore_unstaged_member(path)?;
+                        NamedFile::from_unstaged_path(path, metadata)
+                    }
+                    _ => None,
+                },
                 _ => this.find_named_file(location)?,
             };
             match this.find_member(file)? {
@@ -282,12 +337,24 @@ impl Workspace {
                 member => Ok(member),
             }
         };
-        if let PathCall::Open { flags, .. } = *call {
-            let member = find_member(self, &target.location)?;
-            return member.map_or(Ok(()), |it| self.check_open(&it, flags as i32));
+        if let PathCall::Open { .. } | PathCall::ChangeAttributes { .. } = call {
+            let Some(member) = find_member(self, &target.location)? else { return Ok(()) };
+            // `follow_copied_link` does so for a staged name.
+            if member.file.layer.is_none() && is_file_change(call) == Some(true) {
+                self.elect_holder(&member, may_open_input(call))?;
+            }
+            let PathCall::Open { flags, .. } = *call else { return Ok(()) };
+            return self.check_open(&member, flags as i32);
         }
-        // An image installs the content that the file had at the cut.
-        if matches!(source, Some(Location::Unstaged(path, _)) if is_restored_file(path)) {
+        for location in source.into_iter().chain([&target.location]) {
+            if let Some(member) = find_member(self, location)? {
+                self.update_mirrors(&member.group)?;
+            }
+        }
+        // `record_copied_link` follows the other links.
+        if matches!(call, PathCall::Link { .. })
+            && !(is_unstaged(&target.location) && source.is_some_and(is_unstaged))
+        {
             return Ok(());
         }
         let moved = source.map_or(Ok(None), |source| find_member(self, source))?;
@@ -310,9 +377,13 @@ impl Workspace {
             self.release_member(&member)?;
             // The next file of that name can get the inode number within one tick of the clock.
             self.remove_member_markers(&member.group, member.file.get_marker_name().as_ref())?;
+            self.record_membership(&member.file.path, None)?;
         }
         let Some(member) = moved else { return Ok(()) };
         self.check_written_member(&member)?;
+        if matches!(call, PathCall::Rename { .. }) {
+            self.record_membership(&member.file.path, None)?;
+        }
         let NamedFile { path, metadata, .. } = &member.file;
         let file = match (&target.location, call) {
             (Location::Unstaged(path, _), _) => {
@@ -333,6 +404,7 @@ impl Workspace {
         // A repeated initialization sees earlier versions.
         if flags & (libc::O_WRONLY | libc::O_TRUNC | libc::O_PATH) == 0
             && !self.initialization.is_repeating
+            && !self.is_group_holder(member)?
         {
             let others = self.list_members(&member.group.with_extension(WRITTEN_EXTENSION))?;
             for other in
@@ -361,7 +433,7 @@ impl Workspace {
         for (group, mut unused_markers) in markers_by_group {
             for member in self.list_members(&group)?.iter().filter(|it| it.file.layer.is_none()) {
                 unused_markers.remove(&member.file.id);
-                if member.is_written {
+                if member.is_written && !self.is_group_holder(member)? {
                     self.check_member(member, false)?;
                     self.write_revision(&group, &member.file)?;
                 }
@@ -380,18 +452,40 @@ impl Workspace {
             return Ok(());
         }
         self.check_written_member(member)?;
-        if !is_open_for_writing(path, &[self.journal_writer.process_id])? {
+        // The kernel passes the writes on to another name of that inode.
+        if layer.is_none()
+            && member.file.metadata.nlink() > 1
+            && let Some(other) = self
+                .list_members(&member.group)?
+                .iter()
+                .find(|other| other.file.name != *name && other.file.is_same_member(&member.file))
+        {
+            return match self.is_group_holder(member)? {
+                true => self.set_group_holder(&member.group, &other.file),
+                false => Ok(()),
+            };
+        }
+        let is_writable = is_open_for_writing(path, &[self.journal_writer.process_id])?;
+        // The readers of a holder can have opened it by any name.
+        let is_holder = self.is_group_holder(member)?;
+        if !is_writable && !(is_holder && self.is_entry_open(&member.file.to_entry())?) {
             return Ok(());
         }
         let mut others = self.list_members(&member.group)?;
         others.retain(|other| other.file.name != *name);
         for other in &others {
             if layer.is_some() && self.transfer_open_copy(member, other)? {
-                // The descriptors of the remaining names are those of any two members.
-                return Ok(());
+                // Without a holder, the descriptors of the remaining names are those of any two members.
+                return match is_holder {
+                    true => self.set_group_holder(&member.group, &other.file),
+                    false => Ok(()),
+                };
             }
         }
-        others.first().map_or(Ok(()), |other| self.watch_removed_link(path, name, &other.file.name))
+        others
+            .first()
+            .filter(|_| is_writable)
+            .map_or(Ok(()), |other| self.watch_removed_link(path, name, &other.file.name))
     }
 
     /// Gives the working copy of `member` to `other`, and `member` the equal copy of that. Returns `false`
@@ -466,10 +560,16 @@ impl Workspace {
 
     /// Only with `is_sealing` is no rename in progress, so that an absent name can leave the group.
     fn check_member(&self, Member { file, group, .. }: &Member, is_sealing: bool) -> Result<()> {
+        // The steps that a rollback repeats need the names that they have removed since.
+        let may_remove = is_sealing && !has_had_holder(group)?;
+        // A rank continues to write an unstaged holder after its cut.
+        let holder = self.find_group_holder(group)?.filter(|it| it.layer.is_none());
+        let skips_unstaged = is_sealing && holder.is_some();
         for marker in list_directory(group)? {
             if !marker.ends_with(file.get_marker_name())
+                && !(skips_unstaged && read_marker(&marker)?.is_some_and(|it| it.is_absolute()))
                 && !self.compare_members(file, &marker)?
-                && is_sealing
+                && may_remove
             {
                 self.remove_member_markers(group, marker.file_name().unwrap_or_default().as_ref())?;
             }

@@ -23,7 +23,7 @@ use crate::workspace::{Entry, Layer, Workspace};
 pub const LINKED_NAME: &str = "linked";
 
 /// Returns whether `call` can change its file, or `None` if it concerns only the name.
-fn is_file_change(call: &PathCall) -> Option<bool> {
+pub fn is_file_change(call: &PathCall) -> Option<bool> {
     match *call {
         PathCall::Open { flags, .. } if flags as i32 & libc::O_EXCL == 0 => {
             Some(is_write_open(flags as i32))
@@ -99,6 +99,7 @@ impl Workspace {
 
     /// Redirects `target`, that of `call`, to the holder of its file.
     pub fn follow_hard_link(&self, call: &PathCall, target: &mut ResolvedPath) -> Result<()> {
+        is_file_change(call).map_or(Ok(()), |it| self.follow_copied_link(call, it, target))?;
         let (Some(is_change), Location::Staged { name, .. }, Some(entry)) =
             (is_file_change(call), &mut target.location, &mut target.entry)
         else {

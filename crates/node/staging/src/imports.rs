@@ -7,6 +7,7 @@
 //!     created                     if the job created that file: the last epoch that was sealed before
 //!     linked                      if the job has then made the old path a symbolic link
 //!     sealed                      the first epoch with the rename
+//! generation-G/created/KEY        `created` of a path in an unprotected directory, which another node can rename
 //! ```
 
 use std::collections::HashMap;
@@ -15,11 +16,12 @@ use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use respare_coding::compute_checksum;
 use respare_output_client::protocol::PathCall;
 use respare_publisher::attributes::copy_file;
 use respare_publisher::directory::{
     find_metadata, generate_unique_name, is_absent, list_directory, list_generations, read_marker,
-    read_number_marker, remove_tree_if_present, rename_path,
+    read_number_marker, remove_file_if_present, remove_tree_if_present, rename_path,
 };
 use respare_publisher::error::{IoContext, IoTolerance, Result};
 use respare_publisher::revision::Revision;
@@ -31,6 +33,7 @@ use crate::location::{LocatedCall, Location};
 use crate::workspace::Workspace;
 
 const IMPORTS_DIRECTORY: &str = "imports";
+const CREATIONS_DIRECTORY: &str = "created";
 const FILE_NAME: &str = "file";
 const SOURCE_NAME: &str = "source";
 const CREATED_NAME: &str = "created";
@@ -40,7 +43,8 @@ const SEALED_NAME: &str = "sealed";
 /// One worker's renames in the current generation.
 #[derive(Default)]
 pub struct Imports {
-    last_sealed_epoch: Epoch,
+    pub generation: Generation,
+    pub last_sealed_epoch: Epoch,
     published_epoch: Epoch,
     /// The unstaged files that local ranks have created, with `last_sealed_epoch` at that time.
     created_paths: HashMap<PathBuf, Epoch>,
@@ -154,12 +158,62 @@ fn remove_import(entry: &Path) -> Result<()> {
 impl Workspace {
     /// Call it before the ranks of `generation` resume `epoch`.
     pub fn undo_earlier_imports(&mut self, generation: Generation, epoch: Epoch) -> Result<()> {
-        self.imports = Some(Imports { last_sealed_epoch: epoch, ..Imports::default() });
+        self.imports = Some(Imports { generation, last_sealed_epoch: epoch, ..Imports::default() });
+        self.undo_earlier_memberships(generation, epoch)?;
         let directories = list_generations(&self.directory.staging.join(IMPORTS_DIRECTORY))?;
         for (_, directory) in directories.iter().filter(|(earlier, _)| *earlier < generation) {
             undo_imports(&list_directory(directory)?, epoch)?;
         }
         Ok(())
+    }
+
+    fn get_creation_marker_path(&self, path: &Path) -> PathBuf {
+        let key = compute_checksum(path.as_os_str().as_encoded_bytes());
+        self.root.join(CREATIONS_DIRECTORY).join(format!("{key:016x}"))
+    }
+
+    /// Returns the epoch after whose seal any node has created `path`, and forgets it.
+    fn take_shared_creation(&self, path: &Path) -> Result<Option<Epoch>> {
+        let marker = self.get_creation_marker_path(path);
+        let epoch = read_number_marker(&marker)?;
+        epoch.map(|epoch| remove_file_if_present(&marker).map(|()| Epoch(epoch))).transpose()
+    }
+
+    /// Tells the other nodes what `call` creates in an unprotected directory. The undo log covers the other ones.
+    fn share_creation(&self, call: &PathCall, located: &LocatedCall) -> Result<()> {
+        let find_path = |location| {
+            let directories = &self.unstaged_directories;
+            directories
+                .find_user_path(location)
+                .filter(|_| directories.find_saved_path(location).is_none())
+        };
+        let imports = self.imports.as_ref().filter(|_| self.is_shared_file_system);
+        let Some((imports, path)) = imports.zip(find_path(&located.target.location)) else {
+            return Ok(());
+        };
+        let epoch = match call {
+            PathCall::Open { flags, .. }
+                if *flags as i32 & libc::O_CREAT != 0 && is_absent(path) =>
+            {
+                Some(imports.last_sealed_epoch)
+            }
+            PathCall::MakeDirectory { .. } | PathCall::MakeSymbolicLink { .. }
+                if is_absent(path) =>
+            {
+                Some(imports.last_sealed_epoch)
+            }
+            PathCall::RemoveFile { .. } | PathCall::RemoveDirectory { .. } => None,
+            PathCall::Rename { .. } => {
+                let source = located.source.as_ref().and_then(|it| find_path(&it.location));
+                source.map_or(Ok(None), |source| self.take_shared_creation(source))?
+            }
+            _ => return Ok(()),
+        };
+        let marker = self.get_creation_marker_path(path);
+        match epoch {
+            Some(epoch) => self.swap_marker(&marker, epoch.to_string().as_ref()),
+            None => remove_file_if_present(&marker),
+        }
     }
 
     /// Runs before a rank makes `call`.
@@ -168,6 +222,7 @@ impl Workspace {
         call: &PathCall,
         located: &LocatedCall,
     ) -> Result<()> {
+        self.share_creation(call, located)?;
         let (Some(imports), Location::Unstaged(path, _)) =
             (&mut self.imports, &located.target.location)
         else {
@@ -235,8 +290,9 @@ impl Workspace {
 
     /// Lets a rollback bring `source` back. Returns `false` if the rollback of this generation has begun.
     fn save_import(&mut self, source: &Path, modification_time: Option<Timespec>) -> Result<bool> {
+        let shared_epoch = self.take_shared_creation(source)?;
         let Some(imports) = &mut self.imports else { return Ok(false) };
-        let created_epoch = imports.created_paths.remove(source);
+        let created_epoch = imports.created_paths.remove(source).max(shared_epoch);
         // No epoch lies between its creation and its rename.
         if created_epoch == Some(imports.last_sealed_epoch) {
             return Ok(true);

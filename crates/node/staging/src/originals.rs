@@ -6,7 +6,7 @@
 //! ```text
 //! KEY/path          a link to the changed path
 //!     original      the file, link or directory that it was
-//!     link          for a FIFO or a socket, a link to the path of a hard link that keeps its inode
+//!     link          for a FIFO, a socket or a removed hard link, a link to the path of one that keeps its inode
 //!     identity      the numbers of the inode that it was
 //!     after-ID      what a restore has replaced, since another process may have written part of it
 //!     before-ID     the `original` of a run after which another process's writes have stayed
@@ -17,6 +17,8 @@
 //! saved-ID          exists for each inode that has an `original`
 //! created-KEY       exists for each name that a run has created on a file system without birth times
 //! ```
+
+mod interception;
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
@@ -171,6 +173,20 @@ fn is_only_opened(saved: &Path, path: &Path) -> io::Result<bool> {
         && find_entry(path)?.is_none_or(|entry| entry.nlink() == 1))
 }
 
+/// Gives `path` the inode of the regular file that [`Originals::keep_linked_inode`] has kept, and removes that link.
+fn restore_linked_inode(saved: &Path, path: &Path) -> io::Result<()> {
+    let link = saved.join(LINK_NAME).read_link().tolerate(ErrorKind::NotFound)?;
+    let Some(link) = link.filter(|link| link.is_file()) else { return Ok(()) };
+    let identity = format_identity(&link.symlink_metadata()?);
+    let current = find_entry(path)?;
+    if current.as_ref().is_none_or(|it| format_identity(it) != identity) {
+        current.map_or(Ok(()), |current| displace_entry(saved, path, &current))?;
+        create_private_directories(path.parent().unwrap_or(path))?;
+        fs::hard_link(&link, path)?;
+    }
+    fs::remove_file(link).and_then(|()| fs::remove_file(saved.join(LINK_NAME)))
+}
+
 /// Gives `path` the state that the directory `saved` has for it.
 fn restore_entry(saved: &Path, path: &Path) -> io::Result<()> {
     let source = saved.join(ORIGINAL_NAME);
@@ -269,16 +285,13 @@ impl Originals {
         Ok(())
     }
 
-    /// Returns whether `entry`, which is at `path`, was created after the store. Without birth times, a later
-    /// write counts too, but not a later `chmod` or link.
+    /// Returns whether `entry`, which is at `path`, was created after the store. Without birth times, only what a
+    /// run has created or renamed counts.
     fn is_newer_than_store(&self, path: &Path, entry: &Metadata) -> io::Result<bool> {
         let link = self.link.symlink_metadata()?;
         let is_older = match entry.created() {
             Ok(time) => time <= link.modified()?,
-            Err(_) => {
-                entry.modified()? <= link.modified()?
-                    && !self.get_creation_marker_path(path).try_exists()?
-            }
+            Err(_) => !path.ancestors().any(|it| self.get_creation_marker_path(it).exists()),
         };
         Ok(get_change_time(entry) > get_change_time(&link) && !is_older)
     }
@@ -327,6 +340,25 @@ impl Originals {
         File::create(inode_marker).map(drop)
     }
 
+    /// Runs before a run removes or replaces the saved `path`. If that has other hard links, the restore joins them again.
+    fn keep_linked_inode(&self, path: &Path) -> io::Result<()> {
+        let saved = self.get_entry_path(path);
+        let Some(entry) = find_entry(path)?.filter(|it| it.is_file() && it.nlink() > 1) else {
+            return Ok(());
+        };
+        let identity =
+            fs::read_to_string(saved.join(IDENTITY_NAME)).tolerate(ErrorKind::NotFound)?;
+        if identity != Some(format_identity(&entry)) || saved.join(LINK_NAME).is_symlink() {
+            return Ok(());
+        }
+        // The run can list or remove the directories that are nearest to `path`.
+        let name = generate_unique_name(HIDDEN_DIRECTORY);
+        let ancestors = Vec::from_iter(path.ancestors().skip(1)).into_iter().rev();
+        let mut links = [&*saved].into_iter().chain(ancestors).map(|it| it.join(&name));
+        let link = links.find(|link| fs::hard_link(path, link).is_ok());
+        link.map_or(Ok(()), |link| symlink(link, saved.join(LINK_NAME)))
+    }
+
     /// A change of `path` can make its directory newer than the store, so this saves that too.
     fn save_with_parent(&self, path: &Path, is_recursive: bool, is_logged: bool) -> io::Result<()> {
         self.save_path(path, is_recursive, is_logged)?;
@@ -359,7 +391,9 @@ impl Originals {
             }
             run_with_writable_parent(ancestor, || displace_entry(saved, ancestor, &entry))?;
         }
-        run_with_writable_parent(path, || restore_entry(saved, path))
+        run_with_writable_parent(path, || {
+            restore_linked_inode(saved, path).and_then(|()| restore_entry(saved, path))
+        })
     }
 
     /// Call it after each run.
@@ -471,6 +505,9 @@ impl Workspace {
                 originals
                     .save_with_parent(path, source.is_some(), is_logged)
                     .context("keep the original of", path)?;
+                if matches!(call, PathCall::Rename { .. } | PathCall::RemoveFile { .. }) {
+                    originals.keep_linked_inode(path).context("keep the original of", path)?;
+                }
                 let saved = originals.get_entry_path(path);
                 if has_log && saved.exists() {
                     let directory = saved.join(APPEND_LOGS_NAME);

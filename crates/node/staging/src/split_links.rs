@@ -1,5 +1,6 @@
 //! Ends the job before it writes a file that a rename from an unstaged directory has separated from its other hard
-//! links. The staged name has a copy, so the write would reach only some of the names.
+//! links. The staged name has a copy, so the write would reach only some of the names, unless `copied_links` can give
+//! them a holder.
 //!
 //! ```text
 //! split-links/INODE/staged/KEY      a link to each staged name that the copy has had; INODE is its identity
@@ -128,6 +129,7 @@ impl Workspace {
                     &target.location,
                 )?;
             } else if read_marker(&marker)?.is_some()
+                && !self.has_link_mirrors(&target.location)?
                 && let Some(name) = self.find_split_copy(&group, &target.location, may_use_files)?
             {
                 if may_open_input(call) {
@@ -170,6 +172,7 @@ impl Workspace {
         for path in other_names {
             self.create_marker(&get_marker_path(&group, UNSTAGED_NAME, path), path)?;
         }
+        self.record_moved_link(name, other_names.iter().filter(|path| path.is_absolute()))?;
         self.create_marker(&get_marker_path(&group, STAGED_NAME, name.as_path()), name.as_path())
     }
 

@@ -339,7 +339,9 @@ impl TemporaryPaths {
         };
         let lacks_mpi =
             |maps: Vec<u8>| !iterate_entries(&maps).any(|it| is_mpi_library(it.get_path()));
-        self.is_imaged && self.is_rank_call
+        // No MPI appends to the root of a session.
+        is_append_open(call)
+            || self.is_imaged && self.is_rank_call
             || (self.is_imaged || self.may_use_images && matches!(call, PathCall::Open { .. }))
                 && fs::read(format!("/proc/{process_id}/maps")).is_ok_and(lacks_mpi)
     }

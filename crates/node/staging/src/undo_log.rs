@@ -749,7 +749,13 @@ mod tests {
         assert_eq!(fs::read_to_string(&paths[1]).unwrap(), "original");
         paths.iter().for_each(|path| fs::write(path, "current").unwrap());
         for (path, original, content) in entries {
-            let _ = restore_original(&directory, &paused_link.get_path(&path), original, content, &mut || {});
+            let _ = restore_original(
+                &directory,
+                &paused_link.get_path(&path),
+                original,
+                content,
+                &mut || {},
+            );
             assert_eq!(fs::read_to_string(path).unwrap(), "current");
         }
         assert!(!paused_link.remove().unwrap());

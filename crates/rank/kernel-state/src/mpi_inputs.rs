@@ -20,7 +20,7 @@ use std::time::SystemTime;
 use respare_output_client::private_directories::create_private_directories;
 use respare_output_client::protocol::RESTORED_FILE_PREFIX;
 use rustix::fs::{MemfdFlags, OFlags};
-use rustix::io::DupFlags;
+use rustix::io::{DupFlags, Errno};
 use serde::{Deserialize, Serialize};
 
 use crate::descriptors::{SavedPath, reopen_descriptor};
@@ -166,6 +166,19 @@ impl MpiInputs {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Adds the removed inputs to the sorted `temporary_paths`, which omit the oldest removals. A restore must remove
+    /// what [`Self::provide`] creates of them.
+    pub fn add_removed_paths(&self, mut temporary_paths: Vec<PathBuf>) -> Vec<PathBuf> {
+        let is_absent = |path: &&Path| rustix::fs::lstat(*path).is_err_and(|it| it == Errno::NOENT);
+        let paths = self.0.iter().map(|entry| entry.path.as_path());
+        for path in paths.filter(is_absent) {
+            if let Err(index) = temporary_paths.binary_search_by(|it| it.as_path().cmp(path)) {
+                temporary_paths.insert(index, path.into());
+            }
+        }
+        temporary_paths
     }
 
     /// Runs a later `MPI_Init`.

@@ -199,7 +199,8 @@ impl Imager {
             .and_then(|()| self.tree.capture())
             .inspect_err(|_| self.skip_image())
             .map_err(create_refusal)?;
-        let temporary_paths = &require_success(STAGE_OUTPUT, output.list_temporary_paths());
+        let temporary_paths = require_success(STAGE_OUTPUT, output.list_temporary_paths());
+        let temporary_paths = &self.mpi_inputs.add_removed_paths(temporary_paths);
         let is_shared_in_tree = |inode| members.files.has_mapping(inode);
         let mut memory = capture_memory(
             &mut self.catalog,

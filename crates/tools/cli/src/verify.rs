@@ -125,11 +125,7 @@ fn create_report(
 /// Also makes it the working directory.
 fn create_launch_copy(work_directory: &Path) -> anyhow::Result<LaunchCopy> {
     let launch_directory = std::env::current_dir()?;
-    print_diagnostic(&format!(
-        "the runs use a copy of {}; a file that they write by an absolute path, or in another directory, \
-         is neither compared nor restored",
-        launch_directory.display()
-    ));
+    print_diagnostic(&format!("the runs use a copy of {}", launch_directory.display()));
     let copy = LaunchCopy::create(&launch_directory, work_directory)?;
     std::env::set_current_dir(copy.get_path())
         .context("cannot enter the copy of the launch directory")?;

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -11,6 +12,7 @@ use std::time::SystemTime;
 use anyhow::Context;
 use respare_publisher::claim::list_claiming_jobs;
 use respare_publisher::directory::get_capture_path;
+use respare_publisher::error::IoTolerance;
 use respare_staging::{Originals, remove_undo_log};
 
 use crate::{Report, RunError, Settings};
@@ -19,6 +21,9 @@ use crate::{Report, RunError, Settings};
 pub const WRITE_LOG_VARIABLE: &str = "RESPARE_WRITE_LOG";
 /// The directory in a run's output with the files that it wrote outside the launch directory.
 pub const OUTSIDE_DIRECTORY_NAME: &str = "(outside)";
+
+/// Replaces the log of [`WRITE_LOG_VARIABLE`] in the work directory if the runs have no preloaded library.
+const INTERCEPTED_LOG_NAME: &str = "intercepted-writes";
 
 /// Returns the name that the absolute `path` has in the output of a run.
 pub(crate) fn get_outside_name(path: &Path) -> PathBuf {
@@ -39,7 +44,19 @@ pub fn run_with_originals(
     settings: &Settings,
     verify: impl FnOnce() -> Result<Report, RunError>,
 ) -> Result<Report, RunError> {
-    Originals::create(directory)?;
+    let originals = Originals::create(directory)?;
+    if let Some(copy) = &settings.launch_copy {
+        let log = File::create(directory.join(INTERCEPTED_LOG_NAME));
+        let result = log
+            .and_then(|log| originals.intercept_changes(directory, log, settings.report_progress));
+        if let Err(error) = result {
+            (settings.report_progress)(&format!(
+                "a file that the runs write outside {} is neither listed nor restored, since that needs the \
+                 seccomp notifications of Linux 5.19: {error}",
+                copy.get_path().display()
+            ));
+        }
+    }
     let result = verify();
     finish_originals(directory, settings.report_progress)?;
     result
@@ -105,7 +122,9 @@ impl WriteLog {
         directory: &Path,
         mut ignored_directories: Vec<PathBuf>,
     ) -> anyhow::Result<BTreeSet<PathBuf>> {
-        let log = fs::read(&self.path)?;
+        let mut log = fs::read(&self.path)?;
+        let intercepted_log = fs::read(directory.join(INTERCEPTED_LOG_NAME));
+        log.extend(intercepted_log.tolerate(ErrorKind::NotFound)?.unwrap_or_default());
         let logged_paths: BTreeSet<_> =
             log.split(|&byte| byte == 0).map(OsStr::from_bytes).collect();
         ignored_directories.extend([directory.into(), "/proc".into(), "/sys".into()]);

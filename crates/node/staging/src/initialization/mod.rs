@@ -114,12 +114,17 @@ pub struct Initialization {
     has_wrapper_images: bool,
     /// Whether the first initialization of the caller is likely to be repeated.
     may_repeat_caller: bool,
+    /// Whether the caller's rank saves images.
+    pub is_caller_imaged: bool,
+    resumes_images: bool,
 }
 
 impl Initialization {
     /// Chooses the view for a call of a client's process, or without one for the agent's own lookups.
     pub fn select_view(&mut self, caller: Option<(&Client, u32)>) {
         self.unobserved_input = None;
+        self.is_caller_imaged =
+            caller.is_some_and(|(client, _)| self.resumes_images || client.uses_images());
         let client = caller.and_then(|(client, process_id)| {
             let is_imaged = client.unstaged_files.temporary_paths.is_imaged;
             (!is_imaged || client.rank_process_id != Some(process_id)).then_some(client)
@@ -164,6 +169,7 @@ impl Workspace {
     pub fn start_initialization(&mut self, plan: &GenerationPlan) -> Result<()> {
         let resumes_images =
             plan.resume.is_some_and(|resume| resume.snapshot == SnapshotKind::Image);
+        self.initialization.resumes_images = resumes_images;
         if self.is_shared_file_system && !resumes_images {
             let is_resumed = plan.resume.is_some();
             let record = match is_resumed {

@@ -3,6 +3,7 @@
 //! A copy of their directory then opens them, and is refused as it is without the failure. It would otherwise
 //! succeed without them.
 
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{ErrorKind, Write};
@@ -25,7 +26,13 @@ impl StepFiles {
     /// Returns the paths that a seal saves.
     pub fn list_paths(&mut self) -> Vec<OsString> {
         self.paths.retain(|key, _| self.labels.contains_key(key));
-        let paths = self.paths.values().take(MAX_SAVED_PATH_COUNT);
+        // One placeholder suffices to refuse a copy of its directory, or of all files with its extension.
+        let mut counts = HashMap::<_, usize>::new();
+        let mut paths = Vec::from_iter(self.paths.values());
+        paths.sort_by_cached_key(|&path| {
+            *counts.entry((path.parent(), path.extension())).and_modify(|it| *it += 1).or_default()
+        });
+        let paths = paths.into_iter().take(MAX_SAVED_PATH_COUNT);
         let files = paths.filter(|path| path.symlink_metadata().is_ok_and(|it| it.is_file()));
         files.map(Into::into).collect()
     }
@@ -59,5 +66,24 @@ impl StepFiles {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_directory_keeps_a_path_beyond_the_limit() {
+        let (root, mut step_files) = (tempfile::tempdir().unwrap(), StepFiles::default());
+        for index in 0..4 * MAX_SAVED_PATH_COUNT {
+            step_files.set_label(&root.path().join(format!("blocks/{index}")), 0);
+        }
+        let results = Vec::from_iter((0..20).map(|it| root.path().join(format!("{it}/result"))));
+        for path in &results {
+            std::fs::create_dir(path.parent().unwrap()).and_then(|()| File::create(path)).unwrap();
+            step_files.set_label(path, 0);
+        }
+        assert_eq!(step_files.list_paths().len(), results.len());
     }
 }

@@ -231,7 +231,9 @@ impl<'a> InPlaceUndo<'a> {
         let displaced_version = self.displaced_versions.add_version(path, Displacement::Content);
         match InodeHistory::revert_content(version, &self.link.get_path(path), writes)? {
             ForeignWrites::PossiblyUndone => self.inexact_paths.push(path.into()),
-            ForeignWrites::Kept => displaced_version.map_or(Ok(()), fs::remove_dir_all).unwrap_or(()),
+            ForeignWrites::Kept => {
+                displaced_version.map_or(Ok(()), fs::remove_dir_all).unwrap_or(())
+            }
         }
         Ok(Reversion::InPlace { is_logged })
     }

@@ -42,7 +42,6 @@ fn write_that_a_moved_hard_link_would_miss_is_refused() {
         "mv $D/first result; echo new >> $D/tree/second",
         "mv $D/first result; mv result renamed; echo new 1<> renamed",
         "mv $D/first result; mv $D/tree/second $D/renamed; echo new 1<> $D/renamed",
-        "mv $D/first result; mv $D/tree/second other; echo new > other",
         "mv $D/tree tree; echo new > tree/second",
     ] {
         let (_directory, start) = create_hard_links();
@@ -54,6 +53,7 @@ fn write_that_a_moved_hard_link_would_miss_is_refused() {
 fn moved_hard_link_can_be_read_and_replaced() {
     for (script, expected) in [
         ("cat <> result > copy; cat <> $D/tree/second >> copy; mv copy result", "old\nold\n"),
+        ("mv $D/tree/second other; echo new > other", "new\n"),
         ("rm $D/tree/second; echo new >> result", "old\nnew\n"),
         ("rm result; echo new > result; echo new >> result; echo > $D/tree/second", "new\nnew\n"),
     ] {

@@ -6,6 +6,7 @@
 //! - A restore opens another instance of each scratch file, and another host has other device numbers.
 //!   Each file and device keeps its numbers, and no other one gets them.
 
+mod last_link;
 mod records;
 #[cfg_attr(not(feature = "staging"), path = "unstaged_status.rs")]
 mod status;
@@ -18,6 +19,8 @@ use core::sync::atomic::Ordering::SeqCst;
 use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW, S_IFDIR, S_IFLNK, S_IFREG};
 use respare_interpose::{SavedErrno, export};
 
+#[cfg(feature = "staging")]
+pub(crate) use self::last_link::record_link;
 #[cfg(feature = "staging")]
 pub(crate) use self::records::{copy_identity, drop_identity, is_staged_descriptor, keep_identity};
 use self::translation::{get_restore_count, translate_device, translate_id};
@@ -152,9 +155,9 @@ unsafe fn read_with_shown_id(
         };
         // SAFETY: `read` has filled it.
         let result = unsafe { &mut *result };
-        let shown_id = result
-            .get_kernel_status()
-            .find_shown_id((descriptor >= 0).then_some(descriptor), staged_id);
+        let status = result.get_kernel_status();
+        let shown_id = status.find_shown_id((descriptor >= 0).then_some(descriptor), staged_id);
+        let shown_id = last_link::translate_link_id(shown_id, status.change_seconds);
         if restore_count == get_restore_count() {
             result.set_id(shown_id);
             return 0;

@@ -91,6 +91,7 @@ pub(crate) fn keep_identity(descriptor: c_int, staged_id: Option<FileId>) {
         return;
     }
     drop_identity(descriptor);
+    super::last_link::forget_link();
     if let Some(convert_file) = IMAGE_FUNCTIONS.convert_process_file {
         convert_file(descriptor);
     }

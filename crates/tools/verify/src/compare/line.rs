@@ -211,6 +211,26 @@ impl<'a> Line<'a> {
         })
     }
 
+    /// Returns whether field `index` starts or ends in the same column as field `other_index` of `other`, or has its
+    /// decimal point there.
+    pub fn shares_column(&self, index: usize, other: &Line, other_index: usize) -> bool {
+        let list_columns = |line: &Line, index: usize| {
+            let Range { start, end } = line.fields[index];
+            [start, end, start + line.get_field(index).find('.').unwrap_or(end - start)]
+        };
+        let mut pairs = list_columns(self, index).into_iter().zip(list_columns(other, other_index));
+        pairs.any(|(column, other_column)| column == other_column)
+    }
+
+    /// Returns whether both lines have as many numbers, and each has as many characters after its decimal point.
+    pub fn has_number_formats_of(&self, other: &Line) -> bool {
+        let count_decimals = |line: &Line| {
+            let fields = (0..line.fields.len()).map(|index| line.get_field(index));
+            Vec::from_iter(fields.map(|field| field.split_once('.').map(|it| it.1.len())))
+        };
+        count_decimals(self) == count_decimals(other)
+    }
+
     /// Trailing zeros count, since they show the resolution.
     fn count_significant_digits(&self, index: usize) -> usize {
         self.get_field(index).replace(['.', ':'], "").trim_start_matches('0').len()

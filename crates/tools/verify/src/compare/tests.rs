@@ -144,6 +144,27 @@ fn breakdown_of_a_total_time_needs_no_heading() {
 }
 
 #[test]
+fn varying_result_below_a_timing_table_is_nondeterministic() {
+    let compare = |rest: &str| {
+        let table = "Timing breakdown\nSolver     1.25{}\nHalo      10.50{}\n";
+        compare_logs(&["1", "2", "3"].map(|digit| [table, rest].concat().replace("{}", digit)))
+    };
+    for rest in
+        ["\nfinal energy = 1.2345678{}\n", "final energy = 1.2345678{}\n", "done\nmass 7.00{}\n"]
+    {
+        let comparison = compare(rest);
+        assert_eq!(comparison.nondeterministic.len(), 1, "{rest}: {comparison:#?}");
+    }
+    for rest in [
+        "\nTotal     11.75{}\n",
+        "Output and restart 0.50{}\n",
+        "\nfirst part of it 1.{} 2\nsecond part      2.{} 3\nthird part       3.{} 4\n",
+    ] {
+        check_accepted(&compare(rest));
+    }
+}
+
+#[test]
 fn dates_and_resource_usage_are_accepted() {
     for contents in [
         [

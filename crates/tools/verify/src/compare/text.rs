@@ -89,14 +89,18 @@ impl<'a> Variation<'a> {
                 Change::Insertion { index, line } => variation.insertions.push((index, line)),
             }
         }
-        let mut table_end = 0;
+        let (mut table_end, mut row_indices) = (0, Vec::new());
         for (index, line) in expected.iter().enumerate() {
-            variation.is_in_table.push(index < table_end);
-            let continues_table = match variation.lines.contains_key(&index) {
-                true => index < table_end,
-                false => line.is_table_heading(),
-            };
-            if continues_table {
+            let is_varying = variation.lines.contains_key(&index);
+            let is_row = index < table_end
+                && (!is_varying || variation.can_continue_table(expected, &row_indices, index));
+            variation.is_in_table.push(is_row);
+            let is_heading = !is_varying && line.is_table_heading();
+            if is_heading {
+                row_indices.clear();
+            }
+            row_indices.extend((is_varying && is_row).then_some(index));
+            if is_heading || is_varying && is_row {
                 table_end = index + 1 + MAX_TABLE_GAP;
             }
         }
@@ -108,6 +112,29 @@ impl<'a> Variation<'a> {
             }
         }
         variation
+    }
+
+    /// Returns whether the varying line `index` is a timing by its label, or has the layout of a row of its table,
+    /// whose varying rows so far are `row_indices`.
+    fn can_continue_table(&self, expected: &[Line], row_indices: &[usize], index: usize) -> bool {
+        let (line, Some(Some(fields))) = (&expected[index], self.lines.get(&index)) else {
+            return true;
+        };
+        let has_same_layout = |&row: &usize| {
+            let other_fields = self.lines[&row].iter().flatten();
+            other_fields.clone().any(|&other| {
+                fields.iter().any(|&field| line.shares_column(field, &expected[row], other))
+            }) || row + 1 == index && line.has_number_formats_of(&expected[row])
+        };
+        row_indices.is_empty()
+            || fields.iter().all(|&field| line.can_be_timing_field(field))
+            || row_indices.iter().rev().take(MAX_TABLE_GAP).any(has_same_layout)
+            // A further part of the table can have other columns.
+            || self.lines.contains_key(&(index + 1))
+                && line.fields.len() > 1
+                && has_same_layout(&(index + 1))
+                && self.lines.contains_key(&(index + 2))
+                && has_same_layout(&(index + 2))
     }
 
     /// Counts the lines directly below line `total_index` that can be parts of the time that it

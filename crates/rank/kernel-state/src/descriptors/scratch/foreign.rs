@@ -29,7 +29,9 @@ impl ScratchFile {
     /// host's copy of an input has its own.
     fn adopt_foreign_file(&self, name: &SavedPath, content: &SparseBytes) -> io::Result<bool> {
         let file = match name.open_directly(OFlags::RDONLY | OFlags::NONBLOCK) {
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) =>
+            {
                 return Ok(false);
             }
             result => result?,
@@ -48,7 +50,11 @@ impl ScratchFile {
 
     /// Returns the handle for the holders of the file, which had `name` and `content` at the cut. If another process
     /// has rewritten a file that they only read, they get a copy without a name.
-    pub(super) fn open_named(&self, name: &SavedPath, content: &SparseBytes) -> io::Result<OwnedFd> {
+    pub(super) fn open_named(
+        &self,
+        name: &SavedPath,
+        content: &SparseBytes,
+    ) -> io::Result<OwnedFd> {
         let is_foreign = self.is_unlisted && !self.is_kept;
         if is_foreign && !self.adopt_foreign_file(name, content)? {
             let mut file = self.create_unlinked_file()?;

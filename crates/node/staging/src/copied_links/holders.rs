@@ -1,0 +1,363 @@
+//! Gives the names of a group one content. From the first change on, all opens lead to one member, the *holder*.
+//! The other staged members, its *mirrors*, get its content before each seal and each change of the group's names.
+//!
+//! An unstaged member is always the holder, since the agent does not see all reads of it. A group gets none if a
+//! mirror would be open or has another writer; the checks of the parent module then end the job at a difference.
+//!
+//! ```text
+//! copied-links/group-G.states/STATE      each state of a mirror that is known to have no write of its own
+//! generation-N/copied-links/group-G      the name of the holder's marker in the group
+//! ```
+
+use std::fs::Metadata;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use respare_output_client::open_files::list_file_mappings;
+use respare_output_client::protocol::{PathCall, ProgramPath};
+use respare_publisher::change_time::ChangeTime;
+use respare_publisher::directory::{find_metadata, read_marker, remove_file_if_present};
+use respare_publisher::error::{IoContext, OutputError, Result};
+use respare_publisher::journal::EventKind;
+use respare_publisher::order::NameEvent;
+use respare_publisher::other_writers::has_holder;
+
+use super::{DIRECTORY_NAME, Member, NamedFile, WRITTEN_EXTENSION, report_missed_write};
+use crate::append_log::may_open_input;
+use crate::held_orphans::is_open_for_writing;
+use crate::location::{Location, Policy, ResolvedPath};
+use crate::name_locks::{hold_lock, hold_name_lock};
+use crate::read_only_directories::replace_working_copy;
+use crate::readers::{compare_files, tolerate_exit};
+use crate::temporary::find_temporary_path;
+use crate::workspace::{Access, Entry, Layer, Workspace, flush_writes};
+
+const STATES_EXTENSION: &str = "states";
+/// How long a seal waits for another worker's lock of a group or a mirror, which lasts for a copy.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(600);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(2);
+
+fn format_state(file: &Metadata) -> String {
+    format!("{}-{}.{}-{:o}", file.len(), file.mtime(), file.mtime_nsec(), file.mode())
+}
+
+fn get_state_path(group: &Path, file: &Metadata) -> PathBuf {
+    group.with_extension(STATES_EXTENSION).join(format_state(file))
+}
+
+fn has_known_state(group: &Path, file: &NamedFile) -> Result<bool> {
+    Ok(read_marker(&get_state_path(group, &file.metadata))?.is_some())
+}
+
+/// Returns whether `group` has had a holder in any generation.
+pub(super) fn has_had_holder(group: &Path) -> Result<bool> {
+    Ok(find_metadata(&group.with_extension(STATES_EXTENSION))?.is_some())
+}
+
+fn have_equal_content(left: &NamedFile, right: &NamedFile) -> Result<bool> {
+    Ok(left.metadata.len() == right.metadata.len()
+        && compare_files(&left.path, &right.path).context("read", &left.path)?)
+}
+
+/// A write through a mapping need not change the file's times.
+fn is_mapped(path: &Path, process_ids: &[u32]) -> Result<bool> {
+    for &process_id in process_ids {
+        if tolerate_exit(list_file_mappings(process_id), process_id)?
+            .iter()
+            .any(|it| it.path == path)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+impl NamedFile {
+    pub(super) fn to_entry(&self) -> Entry {
+        let (path, metadata) = (self.path.clone(), self.metadata.clone());
+        Entry { layer: self.layer.unwrap_or(Layer::Input), path, metadata }
+    }
+
+    /// The kernel joins the unstaged names of one inode.
+    pub(super) fn is_same_member(&self, other: &Self) -> bool {
+        match (self.layer, other.layer) {
+            (None, None) => self.id == other.id,
+            _ => self.get_marker_name() == other.get_marker_name(),
+        }
+    }
+}
+
+impl Workspace {
+    fn get_holder_marker_path(&self, group: &Path) -> PathBuf {
+        self.root.join(DIRECTORY_NAME).join(group.file_name().unwrap_or_default())
+    }
+
+    /// Another process can have replaced a holder that has no working copy.
+    pub(super) fn find_group_holder(&self, group: &Path) -> Result<Option<NamedFile>> {
+        let Some(name) = read_marker(&self.get_holder_marker_path(group))? else { return Ok(None) };
+        let Some(file) = self.find_marked_member(&group.join(name))? else { return Ok(None) };
+        let is_valid =
+            matches!(file.layer, None | Some(Layer::Staged)) || has_known_state(group, &file)?;
+        Ok(is_valid.then_some(file))
+    }
+
+    pub(super) fn is_group_holder(&self, Member { file, group, .. }: &Member) -> Result<bool> {
+        Ok(self.find_group_holder(group)?.is_some_and(|holder| holder.is_same_member(file)))
+    }
+
+    /// Returns whether the other names of the file at `location` get its writes.
+    pub fn has_link_mirrors(&self, location: &Location) -> Result<bool> {
+        let member = self.find_member(self.find_named_file(location)?)?;
+        member.map_or(Ok(false), |member| self.is_group_holder(&member))
+    }
+
+    pub(super) fn set_group_holder(&self, group: &Path, file: &NamedFile) -> Result<()> {
+        self.watch_group(group);
+        self.swap_marker(&self.get_holder_marker_path(group), file.get_marker_name().as_ref())
+    }
+
+    pub(super) fn remove_group_holder(&self, group: &Path) -> Result<()> {
+        remove_file_if_present(&self.get_holder_marker_path(group))
+    }
+
+    /// Makes this worker's next seal update the mirrors of `group`.
+    fn watch_group(&self, group: &Path) {
+        self.changed_link_groups.lock().expect("no holder panics").entry(group.into()).or_default();
+    }
+
+    pub(super) fn add_known_state(&self, group: &Path, file: &Metadata) -> Result<()> {
+        self.create_marker(&get_state_path(group, file), "equal")
+    }
+
+    fn is_member_open(&self, file: &NamedFile) -> Result<bool> {
+        let entry = file.to_entry();
+        // The readers of the job's own output get a working copy.
+        let is_input = entry.layer != Layer::Staged && !self.is_own_output(&entry)?;
+        Ok(self.is_entry_open(&entry)?
+            || is_input && has_holder(&entry.path) == Some(true)
+            || self.has_held_flag(&file.name)? && !self.is_known_closed(&entry))
+    }
+
+    /// Only a local file system reveals all holders.
+    fn is_known_closed(&self, entry: &Entry) -> bool {
+        has_holder(&entry.path) == Some(false)
+    }
+
+    /// Returns whether an image of the caller would save the unstaged `file`, and a rollback undo its changes.
+    fn is_saved_by_image(&self, file: &NamedFile) -> Result<bool> {
+        let path = file.path.as_os_str().as_bytes().into();
+        let path = ProgramPath { base: Vec::new(), base_descriptor: None, path };
+        let located = self.locate_call(&PathCall::RemoveFile { path }, true)?;
+        Ok(self.initialization.is_caller_imaged
+            && find_temporary_path(&located.target.location) == Some(&file.path))
+    }
+
+    /// Returns the member that can become the holder before a change of `member`.
+    fn select_holder(&self, member: &Member, may_be_input: bool) -> Result<Option<NamedFile>> {
+        let group = &member.group;
+        self.restore_unstaged_members(group)?;
+        let files = self.list_members(group)?.into_iter().map(|it| it.file);
+        let (mut unstaged, mut staged): (Vec<_>, Vec<_>) = files.partition(|it| it.layer.is_none());
+        let mut open_indices = Vec::new();
+        for (index, file) in staged.iter().enumerate() {
+            let entry = file.to_entry();
+            // A mirror is replaced, which changes its owner and splits it from the links that the job has not made.
+            if file.metadata.uid() != rustix::process::geteuid().as_raw()
+                || format_state(&file.metadata) != format_state(&staged[0].metadata)
+                || self.find_linked_file(&file.name, &entry)?.is_some()
+                || entry.layer == Layer::Input && file.metadata.nlink() > 1
+                || unstaged.iter().any(|other| other.to_entry().is_same_file(&entry))
+            {
+                return Ok(None);
+            }
+            open_indices.extend(self.is_member_open(file)?.then_some(index));
+        }
+        let own_index = staged.iter().position(|it| it.is_same_member(&member.file));
+        let holder = match (unstaged.pop(), &open_indices[..], own_index) {
+            // Each cut would copy an input that Fortran only reads.
+            (Some(file), [], _)
+                if !(may_be_input && own_index.is_some())
+                    && unstaged.iter().all(|other| other.is_same_member(&file))
+                    && self.is_saved_by_image(&file)? =>
+            {
+                file
+            }
+            (None, &[index], _) | (None, [], Some(index)) => staged.swap_remove(index),
+            _ => return Ok(None),
+        };
+        let Some(mirror) = staged.first() else { return Ok(None) };
+        // A rank continues after its image, so the mirror of an unstaged holder can be ahead after a restore.
+        let is_holder_trusted = holder.layer.is_none() && has_known_state(group, mirror)?;
+        let writers = self.list_members(&group.with_extension(WRITTEN_EXTENSION))?;
+        let writers = writers.iter().map(|it| &it.file).filter(|it| !it.is_same_member(&holder));
+        for file in writers.chain((!is_holder_trusted).then_some(&holder)) {
+            if !file.is_same_member(mirror) && !have_equal_content(file, mirror)? {
+                return Ok(None);
+            }
+        }
+        self.add_known_state(group, &mirror.metadata).map(|()| Some(holder))
+    }
+
+    /// Returns the holder of the group of `member`, which is about to change. It chooses one if possible.
+    pub(super) fn elect_holder(
+        &self,
+        member: &Member,
+        may_be_input: bool,
+    ) -> Result<Option<NamedFile>> {
+        let group = &member.group;
+        if let Some(holder) = self.find_group_holder(group)? {
+            if holder.layer.is_none() && !self.initialization.is_caller_imaged {
+                return self.remove_group_holder(group).map(|()| None);
+            }
+            self.watch_group(group);
+            return Ok(Some(holder));
+        }
+        hold_lock(self, &self.get_holder_marker_path(group).with_extension("lock"), |_| {
+            let holder = match self.find_group_holder(group)? {
+                None => self.select_holder(member, may_be_input)?,
+                holder => holder,
+            };
+            holder.iter().try_for_each(|holder| self.set_group_holder(group, holder))?;
+            Ok(holder)
+        })
+    }
+
+    /// Redirects the staged `target` of `call`, which can change it if `is_change`, to the holder of its group.
+    pub fn follow_copied_link(
+        &self,
+        call: &PathCall,
+        is_change: bool,
+        target: &mut ResolvedPath,
+    ) -> Result<()> {
+        let directory =
+            if is_change { self.get_copied_links_path() } else { self.root.join(DIRECTORY_NAME) };
+        if target.entry.as_ref().is_none_or(|entry| !entry.metadata.is_file())
+            || find_metadata(&directory)?.is_none()
+        {
+            return Ok(());
+        }
+        let Some(member) = self.find_member(self.find_named_file(&target.location)?)? else {
+            return Ok(());
+        };
+        // Another process can have replaced the published file of a mirror.
+        if !self.initialization.is_repeating
+            && self.refresh_entry(&member.file.name, target.entry.as_ref(), false)?
+        {
+            return Err(OutputError::Locked);
+        }
+        let holder = match is_change {
+            true => self.elect_holder(&member, may_open_input(call))?,
+            false => self.find_group_holder(&member.group)?,
+        };
+        let Some(holder) = holder.filter(|it| !it.is_same_member(&member.file)) else {
+            return Ok(());
+        };
+        if !has_known_state(&member.group, &member.file)? {
+            return Ok(());
+        } else if holder.layer.is_none() {
+            (target.entry, target.is_redirected) = (None, true);
+            target.location = Location::Unstaged(holder.path, Policy::Temporary);
+        } else {
+            target.entry = self.find_current_entry(&holder.name)?;
+            target.location = Location::Staged { name: holder.name, is_in_output_directory: false };
+        }
+        Ok(())
+    }
+
+    /// Gives the staged `mirror` the state of `holder`. Fails if it misses a write because it is open, or has one of its own.
+    fn update_mirror(
+        &mut self,
+        group: &Path,
+        holder: &NamedFile,
+        mirror: &NamedFile,
+    ) -> Result<()> {
+        let name = &mirror.name;
+        self.refresh_entry(name, self.find_current_entry(name)?.as_ref(), true)?;
+        let mirror = self.find_marked_member(&group.join(mirror.get_marker_name()))?;
+        let Some(mirror) = mirror else { return Ok(()) };
+        let has_own_state = !has_known_state(group, &mirror)?;
+        if has_own_state && has_known_state(group, holder)?
+            || format_state(&holder.metadata) == format_state(&mirror.metadata)
+                && have_equal_content(holder, &mirror)?
+        {
+            return Ok(());
+        } else if has_own_state || self.is_member_open(&mirror)? {
+            return match have_equal_content(holder, &mirror)? {
+                true => Ok(()),
+                false => Err(report_missed_write(&holder.name, name)),
+            };
+        }
+        let path = self.get_staged_path(name);
+        self.stage_directory(&name.get_parent().unwrap_or_default())?;
+        self.save_parent_times(name)?;
+        let copy = self.create_temporary_copy(&path, &holder.to_entry(), true)?;
+        let metadata = copy.metadata().context("inspect", &copy)?;
+        self.add_known_state(group, &metadata)?;
+        self.write_revision(group, &NamedFile { metadata, ..mirror })?;
+        self.record_change(name, Access::Write, NameEvent::Replace)?;
+        self.save_superseded_entry(name)?;
+        self.add_event(name, EventKind::Create { is_open: false, is_absent: false })?;
+        replace_working_copy(&copy, &path)?;
+        self.record_unsealed_copy(name)
+    }
+
+    /// Gives all mirrors of `group` the current state of its holder, if it has one.
+    pub(super) fn update_mirrors(&mut self, group: &Path) -> Result<()> {
+        let marker = self.get_holder_marker_path(group);
+        if read_marker(&marker)?.is_none() {
+            return Ok(());
+        }
+        hold_lock(self, &marker.with_extension("lock"), |this| {
+            if let Some(holder) = this.find_group_holder(group)? {
+                flush_writes(&holder.path)?;
+            }
+            let Some(holder) = this.find_group_holder(group)? else { return Ok(()) };
+            for Member { file, .. } in this.list_members(group)? {
+                if file.layer.is_some() && !file.is_same_member(&holder) {
+                    hold_name_lock(&mut **this, &file.name, |this| {
+                        this.update_mirror(group, &holder, &file)
+                    })?;
+                }
+            }
+            this.add_known_state(group, &holder.metadata)
+        })
+    }
+
+    fn update_mirrors_after_lock(&mut self, group: &Path) -> Result<()> {
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        loop {
+            match self.update_mirrors(group) {
+                Err(OutputError::Locked) if Instant::now() < deadline => {
+                    std::thread::sleep(LOCK_RETRY_DELAY)
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Runs before this worker lists its names for a seal. `process_ids` are those of the local ranks.
+    pub fn update_changed_mirrors(&mut self, process_ids: &[u32]) -> Result<()> {
+        if self.initialization.is_repeating {
+            return Ok(());
+        }
+        self.histories.current_stamp = None;
+        let groups = self.changed_link_groups.get_mut().expect("no holder panics").clone();
+        for (group, previous_time) in groups {
+            let Some(holder) = self.find_group_holder(&group)? else { continue };
+            let mut time = ChangeTime::from_metadata(&holder.metadata);
+            let is_open = is_open_for_writing(&holder.path, process_ids)?;
+            let is_unchanged = previous_time.is_some_and(|it| time.follow(&it));
+            if !is_unchanged || !is_open || is_mapped(&holder.path, process_ids)? {
+                self.update_mirrors_after_lock(&group)?;
+            }
+            let groups = self.changed_link_groups.get_mut().expect("no holder panics");
+            match is_open {
+                true => groups.insert(group, Some(time)),
+                false => groups.remove(&group),
+            };
+        }
+        Ok(())
+    }
+}
