@@ -468,7 +468,8 @@ impl Workspace {
         let is_writable = is_open_for_writing(path, &[self.journal_writer.process_id])?;
         // The readers of a holder can have opened it by any name.
         let is_holder = self.is_group_holder(member)?;
-        if !is_writable && !(is_holder && self.is_entry_open(&member.file.to_entry())?) {
+        let is_open = is_writable || is_holder && self.is_entry_open(&member.file.to_entry())?;
+        if !is_open {
             return Ok(());
         }
         let mut others = self.list_members(&member.group)?;
@@ -566,11 +567,9 @@ impl Workspace {
         let holder = self.find_group_holder(group)?.filter(|it| it.layer.is_none());
         let skips_unstaged = is_sealing && holder.is_some();
         for marker in list_directory(group)? {
-            if !marker.ends_with(file.get_marker_name())
-                && !(skips_unstaged && read_marker(&marker)?.is_some_and(|it| it.is_absolute()))
-                && !self.compare_members(file, &marker)?
-                && may_remove
-            {
+            let is_skipped = marker.ends_with(file.get_marker_name())
+                || skips_unstaged && read_marker(&marker)?.is_some_and(|it| it.is_absolute());
+            if !is_skipped && !self.compare_members(file, &marker)? && may_remove {
                 self.remove_member_markers(group, marker.file_name().unwrap_or_default().as_ref())?;
             }
         }
