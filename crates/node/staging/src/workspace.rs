@@ -52,6 +52,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::directory_handles::DirectoryHandles;
+use crate::held_directories::HeldDirectories;
 use crate::histories::Histories;
 use crate::imports::Imports;
 use crate::initialization::Initialization;
@@ -133,7 +134,10 @@ pub struct Workspace {
     /// The inode numbers of the orphans that local processes hold; see `held_orphans.rs`.
     pub held_orphans: BTreeSet<u64>,
     pub removed_links: Vec<RemovedLink>,
+    /// The groups of `copied_links` whose holder local ranks can have changed, with its time at the last seal.
+    pub changed_link_groups: Mutex<BTreeMap<PathBuf, Option<ChangeTime>>>,
     pub directory_handles: DirectoryHandles,
+    pub held_directories: HeldDirectories,
     pub listings: Listings,
     pub held_locks: Mutex<BTreeSet<PathBuf>>,
     /// `None` in a generation that has ended.
@@ -159,6 +163,7 @@ impl Workspace {
             recorded_input_directories: BTreeSet::new(),
             held_orphans: BTreeSet::new(),
             removed_links: Vec::new(),
+            changed_link_groups: Mutex::default(),
             histories: Histories::default(),
             journal_writer: JournalWriter::default(),
             initialization: Initialization::default(),
@@ -168,6 +173,7 @@ impl Workspace {
             unchanged_copies: Mutex::default(),
             renamed_inputs: Mutex::default(),
             directory_handles: DirectoryHandles::default(),
+            held_directories: HeldDirectories::default(),
             listings: Listings::default(),
             held_locks: Mutex::default(),
             imports: None,

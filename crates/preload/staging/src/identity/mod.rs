@@ -6,6 +6,7 @@
 //! - A restore opens another instance of each scratch file, and another host has other device numbers.
 //!   Each file and device keeps its numbers, and no other one gets them.
 
+mod last_link;
 mod records;
 #[cfg_attr(not(feature = "staging"), path = "unstaged_status.rs")]
 mod status;
@@ -19,6 +20,8 @@ use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW, S_IFDIR, S_IFLNK, S_IFREG};
 use respare_interpose::{SavedErrno, export};
 
 #[cfg(feature = "staging")]
+pub(crate) use self::last_link::record_link;
+#[cfg(feature = "staging")]
 pub(crate) use self::records::{copy_identity, drop_identity, is_staged_descriptor, keep_identity};
 use self::translation::{get_restore_count, translate_device, translate_id};
 use crate::kernel::{self, has_type};
@@ -27,6 +30,12 @@ use crate::{Result, Text};
 /// Set in the copy of this library that serves MPI and respare alone.
 #[unsafe(export_name = "respare_staging_shows_kernel_ids")]
 static SHOWS_KERNEL_IDS: AtomicBool = AtomicBool::new(false);
+
+/// Returns whether this copy of the library serves the program.
+#[cfg(feature = "staging")]
+pub(crate) fn is_serving_program() -> bool {
+    !SHOWS_KERNEL_IDS.load(SeqCst)
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 #[repr(C)]
@@ -152,9 +161,9 @@ unsafe fn read_with_shown_id(
         };
         // SAFETY: `read` has filled it.
         let result = unsafe { &mut *result };
-        let shown_id = result
-            .get_kernel_status()
-            .find_shown_id((descriptor >= 0).then_some(descriptor), staged_id);
+        let status = result.get_kernel_status();
+        let shown_id = status.find_shown_id((descriptor >= 0).then_some(descriptor), staged_id);
+        let shown_id = last_link::translate_link_id(shown_id, status.change_seconds);
         if restore_count == get_restore_count() {
             result.set_id(shown_id);
             return 0;
