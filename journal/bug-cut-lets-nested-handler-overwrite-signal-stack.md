@@ -26,7 +26,12 @@ frames of the first. Every signal that becomes pending during the cut is deliver
 
 ## Fix
 
-Open.
+A thread that leaves its alternate stack for a runtime stack disables the alternate one until it returns, with all signals blocked
+during both switches (`image/src/runtime_stack.rs`). A nested handler then runs on the runtime stack.
+
+## Cost
+
+One `sigaltstack` per thread and cut.
 
 ## Test
 

@@ -266,7 +266,9 @@ fn read_call(
     has_directory: bool,
 ) -> Option<PathCall> {
     let (directory, address) = match has_directory {
-        true if registers.orig_rax == libc::SYS_inotify_add_watch as u64 => (AT_FDCWD, registers.rsi),
+        true if registers.orig_rax == libc::SYS_inotify_add_watch as u64 => {
+            (AT_FDCWD, registers.rsi)
+        }
         true => (registers.rdi as c_int, registers.rsi),
         false => (AT_FDCWD, registers.rdi),
     };

@@ -26,7 +26,9 @@ pub(super) fn create_file(content: &[u8]) -> io::Result<File> {
     }
     let arguments = [FILE_NAME.as_ptr() as usize, libc::MFD_CLOEXEC as usize];
     // SAFETY: the name is a string. The descriptor is closed before any cut or restore lists it.
-    let file = unsafe { File::from_raw_fd(check_result(invoke(libc::SYS_memfd_create, arguments))? as i32) };
+    let file = unsafe {
+        File::from_raw_fd(check_result(invoke(libc::SYS_memfd_create, arguments))? as i32)
+    };
     file.write_all_at(content, 0).map(|()| file)
 }
 

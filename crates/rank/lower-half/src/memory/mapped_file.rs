@@ -1,8 +1,7 @@
 //! The files that an image refers to instead of holding their bytes: executables, libraries, inputs.
 
-use std::sync::OnceLock;
-use std::collections::{HashMap, HashSet};
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::ffi::{CString, OsStr, OsString};
 use std::fs::{File, Metadata};
 use std::io::{self, Read};
@@ -10,6 +9,7 @@ use std::os::fd::FromRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
 use respare_image_abi::PAGE_BYTES;
@@ -59,7 +59,13 @@ impl FileCatalog {
         let paths = preload_list.split(|byte| b" :".contains(byte));
         let paths = paths.filter(|path| path.starts_with(b"/proc/"));
         let preload_paths = paths.map(|path| OsStr::from_bytes(path).into()).collect();
-        Self { preload_paths, started_at, digests: HashMap::new(), page_sizes: HashMap::new(), initial_paths: OnceLock::new() }
+        Self {
+            preload_paths,
+            started_at,
+            digests: HashMap::new(),
+            page_sizes: HashMap::new(),
+            initial_paths: OnceLock::new(),
+        }
     }
 
     /// Only the first call has an effect.
@@ -186,10 +192,12 @@ impl MappedFile {
 
     /// Returns `None` for a library that the agent or the image provides.
     pub fn describe_reference(&self) -> Option<ReferencedFile> {
-        (!self.path.as_bytes().starts_with(PRELOAD_PREFIX) && self.content.is_none()).then(|| ReferencedFile {
-            path: self.path.clone(),
-            size_bytes: self.length,
-            modified_at: self.modified_at,
+        (!self.path.as_bytes().starts_with(PRELOAD_PREFIX) && self.content.is_none()).then(|| {
+            ReferencedFile {
+                path: self.path.clone(),
+                size_bytes: self.length,
+                modified_at: self.modified_at,
+            }
         })
     }
 

@@ -63,7 +63,8 @@ extern "C" fn record_first_stderr() {
 fn find_pipe_id(number: RawFd) -> Option<(u64, u64)> {
     // SAFETY: the call fails if the descriptor is closed.
     let status = fstat(unsafe { BorrowedFd::borrow_raw(number) }).ok()?;
-    (FileType::from_raw_mode(status.st_mode) == FileType::Fifo).then_some((status.st_dev, status.st_ino))
+    (FileType::from_raw_mode(status.st_mode) == FileType::Fifo)
+        .then_some((status.st_dev, status.st_ino))
 }
 
 fn is_first_stderr(number: RawFd) -> bool {
