@@ -19,6 +19,7 @@ mod member;
 mod output_paths;
 mod process;
 mod program_start;
+mod proxy_thread;
 mod register_area;
 mod reserved_addresses;
 mod runtime_stack;
@@ -48,6 +49,7 @@ pub use process::{
     fail_generation, fail_restore, fail_unsupported, finish_mpi, finish_process,
     initialize_process, is_enabled, prepare_mpi_finalization, start_mpi,
 };
+pub use proxy_thread::{call_upper_from_any_thread, is_on_proxy_storage, start_proxy_thread};
 pub use respare_image_abi::{ALIAS_REGION, patch_function_entries};
 pub use suspension::CriticalSection;
 pub use thread_storage::get_suspension_count;

@@ -4,7 +4,7 @@ use std::ffi::CStr;
 
 use crate::abi::{self, Handle, Kind, RealHandle, Status};
 use crate::function::{Error, Function, MAX_ARGUMENT_COUNT, Outcome};
-use crate::state::{State, lock_state};
+use crate::state::{State, lock_state, lock_state_for_query};
 use crate::{error_handler, predefined, topology};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -380,16 +380,21 @@ pub fn require_recreated(function: Function, outcome: Outcome<RealHandle>) -> Re
 /// Handles a local call that creates no object, or one that can be read back from the lower half.
 #[inline(always)]
 pub fn forward(call: Call) -> Outcome {
-    let mut state = lock_state();
-    let mut real_call = RealCall::translate(&state, call);
     match (call.function.get_parameters().last(), call.arguments.last()) {
         (Some(&Parameter::NewHandle(kind)), Some(result)) => {
-            let real = real_call.create(kind)?;
+            let mut state = lock_state();
+            let real = RealCall::translate(&state, call).create(kind)?;
             // SAFETY: `result` receives a handle of this kind.
             unsafe { result.write_handle(kind, 0, state.adopt(kind, real)) };
             Ok(())
         }
-        _ => real_call.run(),
+        _ => {
+            let state = lock_state_for_query();
+            let _section = respare_image::CriticalSection::enter();
+            let real_call = RealCall::translate(&state, call);
+            let _state = (!state.is_borrowed()).then_some(state);
+            real_call.run()
+        }
     }
 }
 

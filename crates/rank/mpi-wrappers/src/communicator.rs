@@ -19,7 +19,7 @@ use crate::predefined::Predefined;
 use crate::probe::BufferedMessage;
 use crate::reentry::call_virtual;
 use crate::request::Operation;
-use crate::state::{State, StateGuard, lock_state};
+use crate::state::{State, StateGuard, lock_state, lock_state_for_query};
 use crate::topology::Topology;
 use crate::{attribute, completion, error_handler, group, merge_order, require_real, retirement};
 
@@ -365,6 +365,9 @@ pub fn start_duplication(call: Call) -> Outcome {
 
 pub(crate) fn finish_duplication(state: &mut State, duplication: &Duplication) {
     state.communicators[duplication.handle].real = duplication.real;
+    if ![0, Kind::Communicator.get_real_null()].contains(&duplication.real) {
+        error_handler::apply_recorded_handler(state, duplication.handle);
+    }
     crate::guard::withdraw_stall(state, state.communicators[duplication.parent].sequence);
     let parents = &mut state.duplicated_communicators;
     parents
@@ -428,7 +431,7 @@ pub fn free(call: Call) -> Outcome {
 
 #[inline(always)]
 fn query(call: Call, get_value: impl FnOnce(&Communicator) -> i32) -> Outcome {
-    let (state, [communicator, result]) = (lock_state(), call.get_arguments());
+    let (state, [communicator, result]) = (lock_state_for_query(), call.get_arguments());
     // SAFETY: `result` is an output argument of this type.
     unsafe {
         result.write(get_value(&state.communicators[resolve(&state, communicator.get_word())?]))

@@ -166,11 +166,14 @@ fn list_posted_receives(state: &State) -> Vec<Handle> {
 
 fn send_notices(state: &mut State) {
     let mut notices = Vec::new();
-    for (handle, request) in state.requests.table.iter_mut() {
+    let mut free_tags = point_to_point::iterate_free_acknowledgement_tags(state);
+    for (_, request) in state.requests.table.iter_mut() {
         if let Operation::Send(send) = &mut request.operation
             && send.ordinal != 0
         {
-            send.needs_acknowledgement = true;
+            let acknowledgement_tag = *send
+                .acknowledgement_tag
+                .get_or_insert_with(|| free_tags.next().expect("the range has no end"));
             let communicator = &state.communicators[send.communicator];
             let counts = &state.traffic.envelopes[&(send.communicator, send.peer, send.tag)];
             let notice = Notice {
@@ -178,7 +181,7 @@ fn send_notices(state: &mut State) {
                 source: communicator.rank,
                 tag: send.tag,
                 successor_count: counts.send_count - send.ordinal,
-                acknowledgement_tag: point_to_point::get_acknowledgement_tag(handle),
+                acknowledgement_tag,
             };
             notices.push((communicator.get_peers()[send.peer as usize], notice));
         }

@@ -71,7 +71,21 @@ pub fn handle_set(call: Call) -> Outcome {
     let (mut state, handler) = (lock_state(), call.arguments[1].get_word());
     let mut real_call = RealCall::translate(&state, call);
     real_call.words[1] = get_real_handler(&state, handler);
-    real_call.run().map(|()| record_handler(&mut state, call.get_object(), handler))
+    // The duplicate of an incomplete `MPI_Comm_idup` has no real handle until [`apply_recorded_handler`].
+    let (kind, handle) = call.get_object();
+    if kind != Kind::Communicator || state.communicators.find_real(handle) != Some(0) {
+        real_call.run()?;
+    }
+    record_handler(&mut state, (kind, handle), handler);
+    Ok(())
+}
+
+/// Follows the successful end of the `MPI_Comm_idup` that has created `communicator`.
+pub(crate) fn apply_recorded_handler(state: &State, communicator: Handle) {
+    if let Some(handler) = find_handler(state, (Kind::Communicator, communicator)) {
+        let real = state.communicators[communicator].real;
+        crate::require_real!(Comm_set_errhandler, real, get_real_handler(state, handler));
+    }
 }
 
 pub fn handle_get(call: Call) -> Outcome {

@@ -4,13 +4,13 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use respare_image::{call_upper, fail_unsupported};
+use respare_image::{call_upper_from_any_thread, fail_unsupported};
 
 use crate::abi::{Handle, Kind, Language};
 use crate::call::{Call, require_recreated};
 use crate::function::{Function, Outcome};
 use crate::library::{THUNK_COUNT, define_thunks};
-use crate::state::{State, lock_state};
+use crate::state::{State, lock_state, run_with_lent_state};
 use crate::{call_real, conversion, datatype};
 
 /// MPI passes no context to a callback, so each distinct function gets its own thunk.
@@ -41,10 +41,10 @@ extern "C" fn run_callback(
 ) {
     type Callback = unsafe extern "C" fn(usize, usize, usize, *mut Handle);
     CALLBACK_COUNT.fetch_add(1, Relaxed);
-    // SAFETY: MPI calls operations only inside `call_lower`, with a pointer to a datatype. The
+    // SAFETY: MPI calls operations with a pointer of the lower half, and with a pointer to a datatype. The
     // application has registered the function with this signature.
     unsafe {
-        call_upper(|| {
+        call_upper_from_any_thread(|| {
             let _operation = respare_image::enter_user_operation();
             let &(function, language) = CALLBACKS[index].get().expect("the thunk is assigned");
             let mut handle = datatype::find_handle(Kind::Datatype.read(datatype, 0));
@@ -58,7 +58,8 @@ extern "C" fn run_callback(
                 }
                 _ => pointers,
             };
-            std::mem::transmute::<usize, Callback>(function)(input, output, length, &mut handle);
+            let function = std::mem::transmute::<usize, Callback>(function);
+            run_with_lent_state(|| function(input, output, length, &mut handle));
         });
     }
 }
@@ -77,6 +78,7 @@ pub fn create_operation(
     is_commutative: bool,
     language: Language,
 ) -> Outcome<Handle> {
+    respare_image::start_proxy_thread();
     let (mut state, callback) = (lock_state(), (function, language));
     let thunk_index = CALLBACKS.iter().position(|slot| *slot.get_or_init(|| callback) == callback);
     let thunk_index = thunk_index.unwrap_or_else(|| {

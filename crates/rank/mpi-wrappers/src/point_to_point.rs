@@ -12,14 +12,14 @@ use crate::completion::{wait_for_matching, wait_for_request};
 use crate::cut::enter_communication;
 use crate::drain::count_bytes;
 use crate::function::{Error, Function, Outcome};
-use crate::handle_table::{VIRTUAL_HANDLES, is_virtual};
+use crate::handle_table::is_virtual;
 use crate::packing::{self, PackedLayout};
 use crate::predefined::Predefined;
 use crate::probe;
 use crate::request::{self, Definition, Operation, Phase, Request, Send};
 use crate::state::{State, StateGuard, lock_state};
 
-/// The tags on the internal communicator. The acknowledgement for each request has its own.
+/// The tags on the internal communicator. Each awaited acknowledgement has its own.
 pub const NOTICE_TAG: i32 = 0;
 pub const FINALIZATION_TAG: i32 = 1;
 pub const ARRIVAL_TAG: i32 = 2;
@@ -266,7 +266,7 @@ fn start_send(
                 peer,
                 tag,
                 ordinal,
-                needs_acknowledgement: false,
+                acknowledgement_tag: None,
                 is_buffered,
                 copy,
             };
@@ -417,7 +417,12 @@ pub fn handle_start(call: Call) -> Outcome {
     let transfer = Transfer::parse(&state, call.get_arguments())?;
     let mode = Mode::find(call.function);
     let is_tested = mode == Mode::Standard && transfer.count <= MAX_TESTED_COUNT;
-    let handle = start_transfer(&mut state, mode, &transfer, is_tested)?.insert(&mut state);
+    let handle = match start_transfer(&mut state, mode, &transfer, is_tested)? {
+        Started::Complete(status, Ok(())) if mode != Mode::Receive => {
+            request::get_complete_send(&mut state, status, transfer.peer == abi::get_null_process())
+        }
+        started => started.insert(&mut state),
+    };
     state.requests.table[handle].is_completion_unobserved = transfer.can_match_drained(mode);
     // SAFETY: argument 6 receives a handle of this kind.
     unsafe { call.arguments[6].write_handle(Kind::Request, 0, handle) };
@@ -447,16 +452,25 @@ pub fn restart(state: &mut State, handle: Handle, mode: Mode, transfer: Transfer
     Ok(())
 }
 
-pub fn get_acknowledgement_tag(request: Handle) -> i32 {
-    FIRST_ACKNOWLEDGEMENT_TAG + (request - VIRTUAL_HANDLES.start) as i32
+/// Returns the tags for which no request awaits an acknowledgement, the smallest first. `MPI_TAG_UB` can be 32,767.
+pub fn iterate_free_acknowledgement_tags(state: &State) -> impl Iterator<Item = i32> + use<> {
+    let tags = state.requests.table.iter().filter_map(|(_, request)| match &request.operation {
+        Operation::Send(send) => send.acknowledgement_tag,
+        Operation::Receive { transfer, .. } if transfer.communicator == INTERNAL => {
+            Some(transfer.tag)
+        }
+        _ => None,
+    });
+    let used_tags = BTreeSet::from_iter(tags);
+    (FIRST_ACKNOWLEDGEMENT_TAG..).filter(move |tag| !used_tags.contains(tag))
 }
 
 /// Turns a synchronous send that was completed during a drain into the receive of its
 /// acknowledgement.
-pub fn await_acknowledgement(state: &mut State, handle: Handle, send: &Send) {
+pub fn await_acknowledgement(state: &mut State, handle: Handle, send: &Send, tag: i32) {
     let world_rank = state.communicators[send.communicator].get_peers()[send.peer as usize];
     state.release(Kind::Communicator, send.communicator);
-    let transfer = Transfer::create_internal(world_rank, get_acknowledgement_tag(handle));
+    let transfer = Transfer::create_internal(world_rank, tag);
     transfer.retain(state);
     let request = &mut state.requests.table[handle].value;
     (request.operation, request.phase) =

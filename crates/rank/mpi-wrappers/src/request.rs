@@ -55,8 +55,8 @@ pub(crate) struct Send {
     pub tag: i32,
     /// For a synchronous send, its number among the sends with the same envelope. Otherwise 0.
     pub ordinal: u64,
-    /// A drain may have matched the message, so the receiver confirms the real match.
-    pub needs_acknowledgement: bool,
+    /// A drain may have matched the message, so the receiver confirms the real match with this tag.
+    pub acknowledgement_tag: Option<i32>,
     pub is_buffered: bool,
     /// The size of the message, unless it has a `copy`. The datatype is predefined.
     pub count: i64,
@@ -95,6 +95,8 @@ pub struct Request {
     pub(crate) definition: Option<Box<Definition>>,
     /// The application has no handle, so the request is removed when it completes.
     pub(crate) is_detached: bool,
+    /// It stands for many sends, and is never removed. See [`get_complete_send`].
+    is_shared: bool,
     pub(crate) is_cancel_requested: bool,
     /// Whether a cut may have completed the request, and the application has not tested it since.
     /// Without the cut it would still be pending, so `MPI_Waitany` prefers other complete requests.
@@ -106,6 +108,8 @@ pub struct Requests {
     pub(crate) table: Table<Request>,
     detached_count: usize,
     detached_limit: usize,
+    /// The results of [`get_complete_send`], for a rank and for `MPI_PROC_NULL`.
+    complete_sends: [Option<Handle>; 2],
 }
 
 impl Request {
@@ -116,6 +120,7 @@ impl Request {
             phase,
             definition: None,
             is_detached: false,
+            is_shared: false,
             is_cancel_requested: false,
             is_completion_unobserved: false,
         }
@@ -134,6 +139,17 @@ impl Request {
 /// Returns a request that is already complete.
 pub fn insert_complete(state: &mut State, status: Status) -> Handle {
     state.requests.table.insert(0, Request::new(Operation::None, Phase::Complete(status, Ok(()))))
+}
+
+/// Returns the request of all sends that are complete at their start. Since the libraries have such a request too,
+/// some programs never wait for their short sends.
+#[inline(always)]
+pub(crate) fn get_complete_send(state: &mut State, status: Status, has_null_peer: bool) -> Handle {
+    let Requests { table, complete_sends, .. } = &mut state.requests;
+    *complete_sends[usize::from(has_null_peer)].get_or_insert_with(|| {
+        let request = Request::new(Operation::None, Phase::Complete(status, Ok(())));
+        table.insert(0, Request { is_shared: true, ..request })
+    })
 }
 
 /// Gives up the application's handle.
@@ -156,6 +172,9 @@ pub(crate) fn detach(state: &mut State, handle: Handle) {
 #[inline(always)]
 pub(crate) fn remove(state: &mut State, handle: Handle) {
     let request = &mut state.requests.table[handle];
+    if request.is_shared {
+        return;
+    }
     let (definition, real) = (request.definition.take(), request.real);
     state.requests.detached_count -= usize::from(request.is_detached);
     // It owns no memory now, and dropping it would copy it.
@@ -195,8 +214,8 @@ pub(crate) fn record_completion(
     let outcome = match operation {
         Operation::Send(send) => {
             point_to_point::finish_send(state, &send, is_cancelled);
-            if send.needs_acknowledgement && !is_cancelled {
-                return point_to_point::await_acknowledgement(state, handle, &send);
+            if let Some(tag) = send.acknowledgement_tag.filter(|_| !is_cancelled) {
+                return point_to_point::await_acknowledgement(state, handle, &send, tag);
             }
             state.release(Kind::Communicator, send.communicator);
             attribute(send.communicator)

@@ -6,12 +6,14 @@ use std::mem::MaybeUninit;
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::time::Duration;
 
 use respare_image::CriticalSection;
 
 use crate::abi::{Handle, Kind, RealHandle};
 use crate::attribute::Keyval;
 use crate::call_history::CallHistory;
+use crate::clock::read_clock;
 use crate::communicator::{self, Communicator};
 use crate::cut::Control;
 use crate::datatype::{self, Datatypes};
@@ -30,6 +32,8 @@ use crate::require_real;
 
 /// Busy waiting yields the processor after this many attempts.
 const SPIN_COUNT: u32 = 256;
+/// The owner of the lock can be waiting in the library for the progress thread that asks for it.
+const PROGRESS_THREAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct State {
@@ -44,6 +48,8 @@ pub struct State {
     pub error_handlers: Table<ErrorHandler>,
     pub files: Table<crate::file::File>,
     pub groups: Table<Group>,
+    /// By the real handle. An entry can be out of date after a restore.
+    group_handles: BTreeMap<RealHandle, Handle>,
     pub infos: Table<Hints>,
     pub keyvals: Table<Keyval>,
     pub(crate) messages: Table<MatchedMessage>,
@@ -97,10 +103,24 @@ impl State {
             Kind::Group if real == Predefined::EmptyGroup.get_real() => {
                 Predefined::EmptyGroup.get_handle()
             }
-            Kind::Group => self.groups.insert(real, Group::default()),
+            Kind::Group => self.adopt_group(real),
             Kind::Info => self.infos.insert(real, Hints::default()),
             _ => predefined::find_handle(real).unwrap_or(kind.get_null()),
         }
+    }
+
+    /// `MPI_Comm_group` only adds a reference to the communicator's group, so some programs never free it.
+    fn adopt_group(&mut self, mut real: RealHandle) -> Handle {
+        if let Some(&handle) = self.group_handles.get(&real)
+            && self.groups.find_real(handle) == Some(real)
+        {
+            self.groups.retain(handle);
+            require_real!(Group_free, &mut real);
+            return handle;
+        }
+        let handle = self.groups.insert(real, Group::default());
+        self.group_handles.insert(real, handle);
+        handle
     }
 
     /// Keeps an object alive, with its real handle, even if the application frees it.
@@ -137,6 +157,7 @@ impl State {
             Kind::Datatype => datatype::release(self, handle),
             Kind::ErrorHandler => drop(self.error_handlers.release(handle)),
             Kind::Group if let Some(mut group) = self.groups.release(handle) => {
+                self.group_handles.remove(&group.real);
                 require_real!(Group_free, &mut group.real);
             }
             Kind::Info if let Some(mut info) = self.infos.release(self.resolve_info(handle)) => {
@@ -164,6 +185,9 @@ unsafe impl Sync for SharedState {}
 static STATE: SharedState = SharedState(UnsafeCell::new(MaybeUninit::uninit()));
 /// The thread pointer of the lock's owner, or 0. Unlike a thread id, it survives a restore.
 static OWNER: AtomicUsize = AtomicUsize::new(0);
+/// The value of `OWNER` while `LENDER` runs a user operation, and no thread has borrowed the lock.
+const LENT: usize = 1;
+static LENDER: AtomicUsize = AtomicUsize::new(0);
 static WAITING_THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 /// Holds the lock and a critical section, so real handles stay valid.
@@ -171,7 +195,8 @@ static WAITING_THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
 /// The lock is reentrant for user operations, which the lower half calls and which can query
 /// datatypes. No other application code runs while it is held.
 pub struct StateGuard {
-    is_nested: bool,
+    /// What `OWNER` was before: 0, [`LENT`] or this thread.
+    previous_owner: usize,
     _section: CriticalSection,
 }
 
@@ -195,25 +220,69 @@ pub(crate) fn get_thread_pointer() -> usize {
 pub(crate) fn try_lock_state() -> Option<StateGuard> {
     let (section, thread) = (CriticalSection::enter(), get_thread_pointer());
     match OWNER.compare_exchange(0, thread, Acquire, Relaxed) {
+        Err(LENT) if LENDER.load(Relaxed) == thread => try_borrow_state(),
         Err(owner) if owner != thread => None,
-        result => Some(StateGuard { is_nested: result.is_err(), _section: section }),
+        Ok(previous_owner) | Err(previous_owner) => {
+            Some(StateGuard { previous_owner, _section: section })
+        }
+    }
+}
+
+#[cold]
+fn try_borrow_state() -> Option<StateGuard> {
+    let section = CriticalSection::enter();
+    let previous_owner =
+        OWNER.compare_exchange(LENT, get_thread_pointer(), Acquire, Relaxed).ok()?;
+    Some(StateGuard { previous_owner, _section: section })
+}
+
+/// Like [`lock_state`], and also succeeds while another thread runs a user operation. The caller must change nothing,
+/// and while [`StateGuard::is_borrowed`] must not call the library, whose locks that thread can hold.
+#[inline(always)]
+pub fn lock_state_for_query() -> StateGuard {
+    try_lock_state().unwrap_or_else(|| wait_for_lock(true))
+}
+
+/// Runs a user `operation`, which can wait for a thread that makes a local call, as Python's waits for the GIL.
+pub(crate) fn run_with_lent_state(operation: impl FnOnce()) {
+    let thread = get_thread_pointer();
+    if OWNER.load(Relaxed) != thread {
+        return operation();
+    }
+    LENDER.store(thread, Relaxed);
+    OWNER.store(LENT, Release);
+    operation();
+    let mut backoff = Backoff::default();
+    while OWNER.compare_exchange(LENT, thread, Acquire, Relaxed).is_err() {
+        backoff.spin();
     }
 }
 
 #[inline(always)]
 pub fn lock_state() -> StateGuard {
-    try_lock_state().unwrap_or_else(wait_for_lock)
+    try_lock_state().unwrap_or_else(|| wait_for_lock(false))
 }
 
 /// Waits outside a critical section, since the owner can be taking a cut.
 #[cold]
-fn wait_for_lock() -> StateGuard {
+fn wait_for_lock(can_borrow: bool) -> StateGuard {
     WAITING_THREAD_COUNT.fetch_add(1, Relaxed);
     let mut backoff = Backoff::default();
+    let deadline =
+        respare_image::is_on_proxy_storage().then(|| read_clock() + PROGRESS_THREAD_TIMEOUT);
     loop {
-        if OWNER.load(Relaxed) == 0
-            && let Some(guard) = try_lock_state()
-        {
+        if deadline.is_some_and(|deadline| read_clock() > deadline) {
+            respare_image::fail_unsupported(
+                "has a user operation that calls MPI on the library's progress thread while another thread \
+                 waits in MPI; turn asynchronous progress off",
+            );
+        }
+        let guard = match OWNER.load(Relaxed) {
+            LENT if can_borrow => try_borrow_state(),
+            0 | LENT => try_lock_state(),
+            _ => None,
+        };
+        if let Some(guard) = guard {
             WAITING_THREAD_COUNT.fetch_sub(1, Relaxed);
             return guard;
         }
@@ -222,17 +291,22 @@ fn wait_for_lock() -> StateGuard {
 }
 
 impl StateGuard {
+    #[inline(always)]
+    pub fn is_borrowed(&self) -> bool {
+        self.previous_owner == LENT
+    }
+
     /// Lets other threads call MPI during a blocking call of the lower half. The caller must have
     /// made a cut impossible, as `collective::begin_collective` does.
     #[inline(always)]
     pub fn run_unlocked<R>(&mut self, call: impl FnOnce() -> R) -> R {
-        if self.is_nested {
+        if self.previous_owner != 0 {
             return call();
         }
         OWNER.store(0, Release);
         let result = call();
         // `self` takes over the lock, and has its own critical section.
-        lock_state().is_nested = true;
+        lock_state().previous_owner = get_thread_pointer();
         result
     }
 }
@@ -240,9 +314,7 @@ impl StateGuard {
 impl Drop for StateGuard {
     #[inline(always)]
     fn drop(&mut self) {
-        if !self.is_nested {
-            OWNER.store(0, Release);
-        }
+        OWNER.store(self.previous_owner, Release);
     }
 }
 

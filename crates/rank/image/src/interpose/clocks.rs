@@ -257,6 +257,15 @@ interpose! {
     // A call that a restore under another kernel has interrupted can read a zero.
     fn time(result: *mut libc::time_t) -> libc::time_t = |next| read_adjusted(|| next(result), |seconds| seconds);
 
+    // The kernel's id for that clock holds a process id, which a restore would outdate.
+    fn clock_getcpuclockid(id: libc::pid_t, clock: *mut clockid_t) -> c_int = |next| {
+        if id != 0 && id != libc::getpid() {
+            return next(super::identity::convert_signed_id(id), clock);
+        }
+        clock.write(libc::CLOCK_PROCESS_CPUTIME_ID);
+        0
+    };
+
     fn clock() -> clock_t = |_next| read_clock(libc::CLOCK_PROCESS_CPUTIME_ID) / 1000;
 
     fn getrusage(target: c_int, usage: *mut rusage) -> c_int = |next| {
