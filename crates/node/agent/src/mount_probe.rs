@@ -197,8 +197,9 @@ impl MountProbe {
 
     /// Uses a thread that nobody joins, since the call can block for ever. The job's other file systems are
     /// tested only `after_error`, and while a fault lasts, because only workers need them.
-    fn start_probe(&self, after_error: bool, on_end: impl FnOnce() + Send + 'static) {
-        let Some((path, job)) = self.lock_state().target.clone() else { return on_end() };
+    /// `on_end` learns whether the probe has found a fault.
+    fn start_probe(&self, after_error: bool, on_end: impl FnOnce(bool) + Send + 'static) {
+        let Some((path, job)) = self.lock_state().target.clone() else { return on_end(false) };
         let probe = self.clone();
         run_in_background(move || {
             let tests_all_mounts = after_error || probe.lock_state().has_lost_other_mount;
@@ -216,8 +217,9 @@ impl MountProbe {
                 }
                 Err(error) => Some(describe_fault(&OutputDirectory::new(&path, job), error)),
             };
+            let has_fault = fault.is_some();
             probe.report_fault(fault);
-            on_end();
+            on_end(has_fault);
         });
     }
 
@@ -258,11 +260,12 @@ impl MountProbe {
 
     /// Call it before an error is reported that a lost mount can cause. It blocks for a limited time.
     pub fn probe_before_error(&self) {
-        let (sender, end) = mpsc::channel::<()>();
-        self.start_probe(true, move || drop(sender));
-        let _ = end.recv_timeout(self.failure_timeout / 2);
+        let (sender, result) = mpsc::channel();
+        self.start_probe(true, move |has_fault| _ = sender.send(has_fault));
+        // A fault that is only retained must not renew itself.
+        let may_have_fault = result.recv_timeout(self.failure_timeout / 2).unwrap_or(true);
         let mut state = self.lock_state();
-        if matches!(state.fault, Some(MountFault::Failed { .. })) {
+        if may_have_fault && matches!(state.fault, Some(MountFault::Failed { .. })) {
             state.retained_until = Some(Instant::now() + RETENTION_FACTOR * self.failure_timeout);
         }
     }
@@ -303,7 +306,7 @@ impl MountProbe {
 
     async fn wait_for_answer(&self) {
         let (sender, mut end) = oneshot::channel::<()>();
-        self.start_probe(false, move || drop(sender));
+        self.start_probe(false, move |_| drop(sender));
         if timeout(self.failure_timeout, &mut end).await.is_err() {
             self.report_fault(Some(MountFault::Unresponsive));
             let _ = end.await;
