@@ -16,7 +16,9 @@ publisher merges them.
 
 ## Fix
 
-Open. Creating the directory before the commit was rejected: it would appear before the files that it announces as a
+Open; the publisher now warns, with the name, unless `mkdir -p` has made the call.
+
+Creating the directory before the commit was rejected: it would appear before the files that it announces as a
 ready marker, and a killed job would leave one that the next job takes for a held lock. A rollback of the last epoch can
 cost a job at its time limit its restart, and a model that stops by its own clock gets no signal that would tell.
 

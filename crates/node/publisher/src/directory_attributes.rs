@@ -155,13 +155,24 @@ impl PublishingLock {
         let mut merged =
             self.directory.keep_foreign_group(merged, &metadata).context("inspect", &path)?;
         merged.mode = merged.mode & !OWNER_PERMISSIONS | attributes.mode & OWNER_PERMISSIONS;
-        self.make_directory_writable(name)?;
+        // Another process's write protection lasts until the program changes the owner's permissions.
+        let is_protected = metadata.mode() & OWNER_PERMISSIONS != OWNER_PERMISSIONS
+            && base.is_some_and(|base| (base.mode ^ attributes.mode) & OWNER_PERMISSIONS == 0);
+        if !is_protected {
+            self.make_directory_writable(name)?;
+        }
         // This fails if the lock is lost.
         self.write_attributes_marker(name, &merged)?;
+        let result = match is_protected {
+            true => {
+                let mode = merged.mode & !OWNER_PERMISSIONS | metadata.mode() & OWNER_PERMISSIONS;
+                let attributes = Attributes { mode, modified: None, ..merged };
+                File::open(&path).and_then(|file| attributes.apply(&file))
+            }
+            false => apply_open_attributes(&path, &merged, extended_attributes),
+        };
         // The directory can be another user's.
-        let result = apply_open_attributes(&path, &merged, extended_attributes)
-            .tolerate(ErrorKind::PermissionDenied)
-            .tolerate(ErrorKind::NotFound);
+        let result = result.tolerate(ErrorKind::PermissionDenied).tolerate(ErrorKind::NotFound);
         result.map(drop).context("set the attributes of", &path)
     }
 }

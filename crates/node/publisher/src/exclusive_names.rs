@@ -91,6 +91,13 @@ impl ChangeWriter<'_> {
             _ => true,
         };
         if !is_collision {
+            if entry.is_dir() {
+                tracing::warn!(
+                    "the program and another process have both created the directory {}, which now has \
+                     the entries of both; if it is a lock, both hold it",
+                    path.display()
+                );
+            }
             return Ok(false);
         }
         // The job's end would otherwise complete the epoch.

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `origin` | An [`Origin`]. |
 //! | `discarded` | The published revision when the program last truncated, replaced or removed the file. |
-//! | `checksum` | That of the discarded revision, if the program has removed a small file. |
+//! | `checksum` | That of the discarded revision, if the program has removed a small file, or has read it and then discarded it. |
 //! | `refreshed` | None. The copy has taken over an edit since it was last sealed. |
 //! | `observed` | The epoch of the origin, and the inode with which a call has found it published. |
 //! | `held` | None. A process held the copy open at the last seal. |
@@ -39,6 +39,9 @@ const DISCARDED_SUFFIX: &str = "discarded";
 const CHECKSUM_SUFFIX: &str = "checksum";
 /// Up to this length, a removed file can be told from a new one that the user writes in its place.
 const MAX_CHECKSUM_BYTES: u64 = 64 << 10;
+/// Up to this length, a file that the program reads and then rewrites is checked for a lost update.
+const MAX_COUNTER_BYTES: u64 = 4 << 10;
+const MAX_READ_NAME_COUNT: usize = 65_536;
 const REFRESHED_SUFFIX: &str = "refreshed";
 const OBSERVED_SUFFIX: &str = "observed";
 const HELD_SUFFIX: &str = "held";
@@ -205,6 +208,42 @@ impl Workspace {
         Ok(epoch == Epoch(0) || epoch <= PublishingLock::peek_progress(&self.directory)?)
     }
 
+    /// Records that the program can derive a new version of `name` from the content of `entry`.
+    pub fn record_read(&mut self, name: &OutputName, entry: &Entry) {
+        if entry.metadata.is_file()
+            && entry.metadata.len() <= MAX_COUNTER_BYTES
+            && self.read_names.len() < MAX_READ_NAME_COUNT
+            && !self.read_names.contains(name)
+        {
+            self.read_names.insert(name.clone());
+        }
+    }
+
+    /// Fails if another process has given the `published` file the content of the rewritten working `copy`, and the
+    /// program has read another content. The publisher would accept that as a cache, although both can have raised
+    /// one counter. A rollback is right for either.
+    pub fn check_equal_update(
+        &self,
+        name: &OutputName,
+        copy: &Entry,
+        published: &Entry,
+    ) -> Result<()> {
+        let length = copy.metadata.len();
+        if length == published.metadata.len()
+            && length <= MAX_COUNTER_BYTES
+            && let Some(old_checksum) = self.read_text_marker(name, CHECKSUM_SUFFIX)?
+            && self.find_edit(name)?.is_some()
+            && compute_prefix_checksum(published, length).is_some_and(|it| it != old_checksum)
+            && self.has_same_content(name, copy, published)?
+        {
+            return Err(OutputError::Outdated(format!(
+                "another process has updated {} too, so the program repeats its update",
+                published.path.display()
+            )));
+        }
+        Ok(())
+    }
+
     /// Records which content `event` discards, if any.
     pub fn record_discard(&self, name: &OutputName, event: NameEvent) -> Result<()> {
         if !matches!(event, NameEvent::Rewrite | NameEvent::Replace | NameEvent::Remove) {
@@ -216,7 +255,7 @@ impl Workspace {
         };
         let value = Revision::from_metadata(&entry.metadata).format();
         let length = entry.metadata.len();
-        if event == NameEvent::Remove {
+        if event == NameEvent::Remove || self.read_names.contains(name) {
             match (length <= MAX_CHECKSUM_BYTES).then(|| compute_prefix_checksum(&entry, length)) {
                 Some(Some(checksum)) => self.write_text_marker(name, CHECKSUM_SUFFIX, &checksum)?,
                 _ => drop(self.take_text_marker(name, CHECKSUM_SUFFIX)?),

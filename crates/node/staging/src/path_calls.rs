@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
-use respare_output_client::protocol::{OWNER_CHANGE_FLAG, PathCall, Reply};
+use respare_output_client::protocol::{MODE_CHANGE_FLAG, OWNER_CHANGE_FLAG, PathCall, Reply};
 use respare_publisher::attributes::copy_file;
 use respare_publisher::directory::{
     find_metadata, generate_unique_name, list_directory, read_marker, remove_file_if_present,
@@ -176,7 +176,7 @@ impl Workspace {
                     self.check_owner(name)?;
                 }
                 hold_original(self, name, &entry, |this| {
-                    this.prepare_attribute_change(name, &entry, process_id)
+                    this.prepare_attribute_change(name, &entry, *flags, process_id)
                 })
             }
             (PathCall::RemoveFile { .. } | PathCall::RemoveDirectory { .. }, Some(_)) => {
@@ -219,6 +219,7 @@ impl Workspace {
         &mut self,
         name: &OutputName,
         entry: &Entry,
+        flags: u32,
         process_id: u32,
     ) -> Result<Reply> {
         if !name.is_root() || self.prepare_launch_attributes(name)? {
@@ -231,9 +232,14 @@ impl Workspace {
             return self.reply_with_copy(name, entry, true, process_id);
         }
         let path = self.stage_directory(name)?;
-        self.mark_unsealed_mode(name)?;
+        let protected_mode = self.read_protected_mode(name)?;
+        let is_mode_change = flags & MODE_CHANGE_FLAG != 0;
+        self.mark_unsealed_mode(name, protected_mode.filter(|_| is_mode_change))?;
         self.remove_directory_times(name)?;
-        self.restore_directory_mode(name).map(|()| reply_with_path(path))
+        if is_mode_change || protected_mode.is_none() {
+            self.restore_directory_mode(name)?;
+        }
+        Ok(reply_with_path(path))
     }
 
     fn get_root(&self, is_output_directory: bool) -> &Path {
@@ -266,6 +272,9 @@ impl Workspace {
     ) -> Result<Reply> {
         let has_flags = |expected| flags & expected == expected;
         let is_writing = is_write_open(flags);
+        if let Some(entry) = entry.as_ref().filter(|_| flags & libc::O_ACCMODE != libc::O_WRONLY) {
+            self.record_read(name, entry);
+        }
         let path = match self.hide_foreign_lock_probe(name, entry, flags)? {
             None if has_flags(libc::O_CREAT | libc::O_APPEND) && !has_flags(libc::O_TRUNC) => {
                 self.create_file(name, NameEvent::Append, flags)?

@@ -30,11 +30,18 @@ const UNSEALED_MODE_SUFFIX: &str = "unsealed-mode";
 const NON_OWNER_BITS: u32 = libc::S_ISGID | libc::S_ISVTX | 0o077;
 
 impl Workspace {
-    /// Call it before the program changes the attributes of the directory `name`.
-    pub fn mark_unsealed_mode(&self, name: &OutputName) -> Result<()> {
+    /// Call it before the program changes the attributes of the directory `name`. `replaced_mode` is a
+    /// stricter mode than that of its working copy, which the call ends.
+    pub fn mark_unsealed_mode(&self, name: &OutputName, replaced_mode: Option<u32>) -> Result<()> {
         let Some(copy) = self.find_staged(name)? else { return Ok(()) };
-        let value = Attributes::from_metadata(&copy.metadata).format();
-        self.create_marker(&self.get_marker_path(name, UNSEALED_MODE_SUFFIX), value)
+        let attributes = Attributes::from_metadata(&copy.metadata);
+        let Some(mode) = replaced_mode else {
+            let marker = self.get_marker_path(name, UNSEALED_MODE_SUFFIX);
+            return self.create_marker(&marker, attributes.format());
+        };
+        let attributes = self.read_replaced_attributes(name)?.unwrap_or(attributes);
+        let value = Attributes { mode: mode & !libc::S_IFMT, ..attributes }.format();
+        self.write_text_marker(name, UNSEALED_MODE_SUFFIX, &value)
     }
 
     /// Returns the attributes that the program has changed, which include those that another process had set.

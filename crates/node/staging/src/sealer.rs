@@ -200,8 +200,11 @@ impl Sealer {
                 }
                 Some(entry) if entry.metadata.is_dir() || entry.metadata.is_symlink() => {
                     self.versions.insert(name.clone(), Version::NoFile);
-                    if let Some(base) = self.directory_attributes.get_mut(name) {
-                        *base = workspace.read_replaced_attributes(name)?.unwrap_or(*base);
+                    if let Some(base) = workspace.read_replaced_attributes(name)?
+                        && (self.directory_attributes.contains_key(name)
+                            || workspace.read_protected_mode(name)?.is_some())
+                    {
+                        self.directory_attributes.insert(name.clone(), base);
                     }
                     workspace.write_published_marker(name, epoch)?;
                     Some(seal_directory_or_link(&entry)?)
@@ -231,6 +234,9 @@ impl Sealer {
                     let kind = check_base(&result).and(result)?;
                     if let Some(published) = published.filter(|_| kind.is_some() && is_published) {
                         workspace.check_simultaneous_edit(name, &entry, &published)?;
+                        if history.is_replaced {
+                            workspace.check_equal_update(name, &entry, &published)?;
+                        }
                     }
                     // The publisher detects growth after this check.
                     if let Some(max_length) = max_length.filter(|_| kind.is_some()) {

@@ -342,6 +342,7 @@ impl Timeline {
             }
             Action::Finish(round) => {
                 self.workspace.release_directory_handles(clients)?;
+                self.workspace.read_names.clear();
                 self.has_superseded_predecessors = true;
                 self.changed_blocks = Some(ChangedBlocks::new());
                 if let Round::Seal(epoch) = round {

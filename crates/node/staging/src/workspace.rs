@@ -22,7 +22,7 @@
 //! A working copy stays at least until it is published, so a name without one is up to date in the
 //! output directory.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::{self, Metadata, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
@@ -116,6 +116,8 @@ pub struct Workspace {
     pub root: PathBuf,
     /// The names that local ranks have changed since the last seal.
     pub accesses: BTreeMap<OutputName, Access>,
+    /// The small published files that local processes have opened for reading since the last seal.
+    pub read_names: HashSet<OutputName>,
     /// The directories for which this worker has called `record_input_directory`.
     pub recorded_input_directories: BTreeSet<OutputName>,
     pub histories: Histories,
@@ -158,6 +160,7 @@ impl Workspace {
             worker_index,
             is_shared_file_system,
             accesses: BTreeMap::new(),
+            read_names: HashSet::new(),
             recorded_input_directories: BTreeSet::new(),
             held_orphans: BTreeSet::new(),
             removed_links: Vec::new(),
@@ -547,6 +550,14 @@ impl Workspace {
             None => self.write_text_marker(name, PROTECTED_SUFFIX, "true")?,
         }
         self.swap_marker(&marker, mode.to_string().as_ref())
+    }
+
+    /// Returns the mode of the directory `name` if another process has taken permissions from its owner.
+    pub fn read_protected_mode(&self, name: &OutputName) -> Result<Option<u32>> {
+        if read_marker(&self.get_marker_path(name, PROTECTED_SUFFIX))?.is_none() {
+            return Ok(None);
+        }
+        Ok(read_number_marker(&self.get_marker_path(name, MODE_SUFFIX))?.map(|mode| mode as u32))
     }
 
     pub fn has_directory_mode(&self, name: &OutputName) -> Result<bool> {

@@ -229,28 +229,30 @@ impl SystemCall {
         })
     }
 
-    /// Returns whether this is a change of attributes that only the file's owner may make.
-    fn requires_owner(&self) -> bool {
+    /// Adds to `call` which attributes this system call changes.
+    fn describe_change(&self, call: PathCall) -> PathCall {
         let changes_ownership = |index: usize| {
             let [user, group] = [index, index + 1].map(|index| self.arguments[index] as _);
             functions::changes_ownership(user, group)
         };
-        match self.number {
+        call.require_owner(match self.number {
             #[cfg(target_arch = "x86_64")]
-            libc::SYS_chmod => true,
+            libc::SYS_chmod => return call.mark_mode_change(),
             #[cfg(target_arch = "x86_64")]
             libc::SYS_chown | libc::SYS_lchown => changes_ownership(1),
             #[cfg(target_arch = "x86_64")]
             libc::SYS_utime | libc::SYS_utimes => self.arguments[1] != 0,
             #[cfg(target_arch = "x86_64")]
             libc::SYS_futimesat => self.arguments[2] != 0,
-            libc::SYS_fchmod | libc::SYS_fchmodat | FCHMODAT2_NUMBER => true,
+            libc::SYS_fchmod | libc::SYS_fchmodat | FCHMODAT2_NUMBER => {
+                return call.mark_mode_change();
+            }
             libc::SYS_fchown => changes_ownership(1),
             libc::SYS_fchownat => changes_ownership(2),
             // SAFETY: this argument is null, or points to two times.
             libc::SYS_utimensat => unsafe { functions::has_explicit_times(self.arguments[2] as _) },
             _ => false,
-        }
+        })
     }
 
     fn is_special_node(&self, path_index: usize) -> bool {
@@ -367,17 +369,13 @@ impl SystemCall {
                 {
                     return Ok(self.call_next());
                 }
-                self.stage_path(
-                    index,
-                    call.require_owner(self.requires_owner()),
-                    path.unwrap_or_default(),
-                )
+                self.stage_path(index, self.describe_change(call), path.unwrap_or_default())
             }
             Effect::Pair { kind, has_directories, flags } => {
                 self.stage_pair(kind, has_directories, flags)
             }
             Effect::Descriptor(kind) => {
-                let call = PathCall::from(kind).require_owner(self.requires_owner());
+                let call = self.describe_change(kind.into());
                 Ok(functions::stage_descriptor(call, self.get_integer(0), |path| match path {
                     Some(path) => self.change_working_copy(path),
                     None => self.call_next(),

@@ -25,6 +25,8 @@ pub const UNPROTECTED_DIRECTORIES_VARIABLE: &str = "RESPARE_UNPROTECTED_DIRECTOR
 pub const STAGED_DESCRIPTOR_FLAG: u32 = 1 << 30;
 /// In the same flags: only the file's owner may make this change.
 pub const OWNER_CHANGE_FLAG: u32 = 1 << 25;
+/// In the same flags: the call sets the mode.
+pub const MODE_CHANGE_FLAG: u32 = 1 << 24;
 /// In the flags of [`PathCall::Inspect`]: the call only reports that its process runs this file.
 pub const CODE_FILE_FLAG: u32 = 1 << 29;
 /// With [`CODE_FILE_FLAG`]: the dynamic loader has mapped the file.

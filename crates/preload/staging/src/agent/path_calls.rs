@@ -21,6 +21,7 @@ use crate::{Result, descriptors, filter, foreign_memory, identity, lease};
 /// As in `protocol.rs`.
 const STAGED_DESCRIPTOR_FLAG: c_int = 1 << 30;
 const OWNER_CHANGE_FLAG: c_int = 1 << 25;
+const MODE_CHANGE_FLAG: c_int = 1 << 24;
 
 /// The variants of `PathCall` in `protocol.rs`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,6 +88,11 @@ impl PathCall {
     /// Tells the agent that only the file's owner may make this change of attributes, if `is_required`.
     pub(crate) const fn require_owner(self, is_required: bool) -> Self {
         Self { flags: self.flags | if is_required { OWNER_CHANGE_FLAG } else { 0 }, ..self }
+    }
+
+    /// Tells the agent that this call sets the mode.
+    pub(crate) const fn mark_mode_change(self) -> Self {
+        Self { flags: self.flags | OWNER_CHANGE_FLAG | MODE_CHANGE_FLAG, ..self }
     }
 
     /// Returns whether this is a call of `kind` with any of `flags`.

@@ -59,11 +59,11 @@ pub(crate) unsafe fn has_explicit_times(times: Opaque) -> bool {
 
 interpose! {
     fn chmod(path: Text, mode: mode_t) -> c_int =
-        |next| stage_call(CHANGE.require_owner(true), path, |path| next(path, mode));
+        |next| stage_call(CHANGE.mark_mode_change(), path, |path| next(path, mode));
     fn lchmod(path: Text, mode: mode_t) -> c_int =
-        |next| stage_call(CHANGE_LINK.require_owner(true), path, |path| next(path, mode));
+        |next| stage_call(CHANGE_LINK.mark_mode_change(), path, |path| next(path, mode));
     fn fchmodat(at: c_int, path: Text, mode: mode_t, flags: c_int) -> c_int = |next| {
-        let call = ChangeAttributes.at_directory(at, flags).require_owner(true);
+        let call = ChangeAttributes.at_directory(at, flags).mark_mode_change();
         stage_call(call, path, |path| next(at, path, mode, flags))
     };
     fn chown(path: Text, user: uid_t, group: gid_t) -> c_int = |next| {
@@ -97,7 +97,7 @@ interpose! {
         |next| stage_call(ChangeExtendedAttribute, path, |path| next(path, key));
 
     fn fchmod(file: c_int, mode: mode_t) -> c_int =
-        |next| stage_descriptor(CHANGE.require_owner(true), file, |path| match path {
+        |next| stage_descriptor(CHANGE.mark_mode_change(), file, |path| match path {
             Some(path) => NEXT_CHMOD.get_function()(path, mode),
             None => next(file, mode),
         });
