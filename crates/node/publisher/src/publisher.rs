@@ -20,7 +20,10 @@ use crate::change_writer::ChangeWriter;
 use crate::directory::{
     OutputDirectory, find_metadata, is_absent, is_present, remove_file_if_present,
 };
-use crate::displaced_files::{check_displaced_files, has_displaced_files};
+use crate::displaced_files::{
+    check_displaced_files, has_displaced_files, has_unfinished_displacements,
+    mark_displacements_finished,
+};
 use crate::error::{OutputError, Result};
 use crate::journal::Journal;
 use crate::late_conflict::check_late_conflict;
@@ -28,6 +31,7 @@ use crate::late_publication::{abandon_relocated_epoch, get_abandonment_path};
 use crate::merger::StdoutPosition;
 use crate::nfs;
 use crate::order::FileTime;
+use crate::plans::moved_files::{record_moved_files, redirect_patches};
 use crate::plans::stdout::complete_logs;
 use crate::plans::{
     PlanFile, commit_plans, list_plans, mark_plan_verified, remove_plan, write_plan,
@@ -273,7 +277,7 @@ impl Publisher {
     ) -> Result<()> {
         let directory = &self.directory;
         let (mut changes, mut saved_at) = (Vec::new(), FileTime::default());
-        let (mut journal, mut is_legacy) = (Journal::default(), false);
+        let (mut journal, mut base_inodes, mut is_legacy) = (Journal::default(), Vec::new(), false);
         for file in files {
             let plan = file.read()?;
             if !file.is_verified {
@@ -283,7 +287,9 @@ impl Publisher {
             is_legacy |= plan.is_legacy;
             changes.extend(plan.changes);
             journal.merge(plan.journal);
+            base_inodes.extend(plan.base_inodes);
         }
+        redirect_patches(directory, epoch, &mut changes, &mut journal)?;
         if is_late && abandon_relocated_epoch(directory, epoch, &changes, &journal)? {
             return Ok(());
         }
@@ -299,7 +305,12 @@ impl Publisher {
             journal.duration,
         )?;
         create_publication_marker(directory)?;
-        let is_applied = writer.apply_changes(epoch, &changes, &journal)?;
+        let is_applied = match writer.apply_changes(epoch, &changes, &journal) {
+            Err(error) if !is_late => {
+                Err(record_moved_files(lock, epoch, (&changes, &journal), base_inodes, error)?)
+            }
+            result => result,
+        }?;
         remove_publication_marker(directory)?;
         if is_applied { lock.set_progress(epoch) } else { Ok(()) }
     }
@@ -342,6 +353,22 @@ fn publish_stored_plans(directory: &OutputDirectory, is_late: bool) -> Result<()
     let result = result.and_then(|()| complete_logs(directory));
     // Another caller has completed it, and has ended the job.
     result.or_else(|error| if is_absent(&directory.staging) { Ok(()) } else { Err(error) })
+}
+
+/// Does for the displaced files of a job that has stopped early what its last epoch would have done. Only the first
+/// call has an effect, since the user can change those files afterwards.
+pub(crate) fn complete_displaced_files(directory: &OutputDirectory) -> Result<()> {
+    if !has_unfinished_displacements(directory)? {
+        return Ok(());
+    }
+    let mut publisher = Publisher::new(directory.clone(), 0, None, Arc::default());
+    match publisher.finish_displaced_files() {
+        Err(error) if error.is_outage() => Err(error),
+        result => {
+            result.unwrap_or_else(|error| tracing::warn!("{error}"));
+            mark_displacements_finished(directory)
+        }
+    }
 }
 
 /// Returns whether the files of a saved epoch may be changing.
