@@ -5,6 +5,10 @@ use core::ffi::{c_int, c_uint, c_void};
 use core::sync::atomic::AtomicU32;
 use core::sync::atomic::Ordering::SeqCst;
 
+use respare_interpose::SavedErrno;
+
+use crate::system_calls::call_kernel_directly;
+
 /// The number of [`ActiveCall`] values. A process image is valid only while it is 0.
 #[unsafe(export_name = "respare_staging_call_count")]
 static CALL_COUNT: AtomicU32 = AtomicU32::new(0);
@@ -74,16 +78,72 @@ pub(crate) fn has_staged_paths() -> bool {
     get_thread_state().staged_call_depth.get() != 0
 }
 
+/// Blocks the signals whose handlers commonly leave a call with `siglongjmp`, which would leak its descriptors and
+/// counts. The kernel too runs no handler within `stat`. Signals that end a process stay unblocked.
+struct DeferredSignals {
+    /// Those that the program has not blocked itself.
+    mask: Cell<u64>,
+}
+
+impl DeferredSignals {
+    fn begin() -> Self {
+        let signals = Self { mask: Cell::new(0) };
+        signals.block_signals();
+        signals
+    }
+
+    fn change_mask(action: c_int, mask: u64) -> u64 {
+        let mut previous_mask = 0_u64;
+        let arguments = pack_arguments!(action, &raw const mask, &raw mut previous_mask, 8);
+        // SAFETY: both pointers are those of masks of 8 bytes.
+        unsafe { call_kernel_directly(libc::SYS_rt_sigprocmask, &arguments) };
+        previous_mask
+    }
+
+    fn block_signals(&self) {
+        use libc::{SIGALRM, SIGCHLD, SIGINT, SIGIO, SIGPROF, SIGUSR1, SIGUSR2, SIGVTALRM};
+        let signals = [SIGALRM, SIGVTALRM, SIGPROF, SIGINT, SIGUSR1, SIGUSR2, SIGCHLD, SIGIO];
+        let mask = signals.into_iter().fold(0, |mask, signal| mask | 1 << (signal - 1));
+        self.mask.set(mask & !Self::change_mask(libc::SIG_BLOCK, mask));
+    }
+
+    fn unblock_signals(&self) {
+        if let mask @ 1.. = self.mask.take() {
+            Self::change_mask(libc::SIG_UNBLOCK, mask);
+        }
+    }
+}
+
+impl Drop for DeferredSignals {
+    fn drop(&mut self) {
+        // A handler can run now.
+        let _errno = SavedErrno::save();
+        self.unblock_signals();
+    }
+}
+
 /// A call that the agent may serve.
 #[must_use]
 pub(crate) struct ForwardedCall {
     _paths: StagedPaths,
     _call: ActiveCall,
+    /// It is dropped last.
+    signals: DeferredSignals,
 }
 
 impl ForwardedCall {
     pub(crate) fn begin() -> Self {
-        Self { _call: ActiveCall::begin(), _paths: StagedPaths::begin() }
+        let signals = DeferredSignals::begin();
+        Self { _call: ActiveCall::begin(), _paths: StagedPaths::begin(), signals }
+    }
+
+    /// Runs `call`, which can block or run the program's code, with the program's signal mask. This value must be
+    /// the state of [`call_with_cleanup`].
+    pub(crate) fn run_interruptibly<T>(&self, call: impl FnOnce() -> T) -> T {
+        self.signals.unblock_signals();
+        let result = call();
+        self.signals.block_signals();
+        result
     }
 }
 

@@ -12,7 +12,7 @@ use respare_interpose::{Errno, borrow_text, declare_next, export};
 use crate::agent::{
     CallKind, Message, Outcome, PathCall, forward_call, forward_pair, refuse_process,
 };
-use crate::call_state::{ForwardedCall, has_staged_paths};
+use crate::call_state::{ForwardedCall, call_with_cleanup, has_staged_paths};
 use crate::environment::{StringList, has_agent};
 use crate::identity::is_serving_program;
 use crate::kernel::Arguments;
@@ -279,9 +279,20 @@ impl SystemCall {
     /// `path` is the argument at `path_index`.
     #[inline(never)]
     fn stage_path(&mut self, path_index: usize, call: PathCall, path: &CStr) -> Result<c_long> {
-        let _call = ForwardedCall::begin();
-        let mut message = Message::new();
-        let outcome = forward_call(&mut message, call, path)?;
+        call_with_cleanup((Message::new(), ForwardedCall::begin()), |(message, forwarded_call)| {
+            self.forward_path(path_index, call, path, message, forwarded_call)
+        })
+    }
+
+    fn forward_path(
+        &mut self,
+        path_index: usize,
+        call: PathCall,
+        path: &CStr,
+        message: &mut Message,
+        forwarded_call: &ForwardedCall,
+    ) -> Result<c_long> {
+        let outcome = forward_call(message, call, path)?;
         let actual_path = message.get_path().unwrap_or(path);
         let is_redirected = actual_path != path && !actual_path.to_bytes().starts_with(b"/proc/");
         let is_staged = outcome == Outcome::Done || (is_redirected && !message.is_input);
@@ -302,9 +313,11 @@ impl SystemCall {
         }
         self.arguments[path_index] =
             message.select_path(self.arguments[path_index] as Text) as c_long;
-        let result = failures::check_path_call(call, message.get_path(), || self.call_next());
+        let result = failures::check_path_call(call, message.get_path(), || {
+            forwarded_call.run_interruptibly(|| self.call_next())
+        });
         if self.returns_descriptor() && result >= 0 {
-            descriptors::track_open(result as c_int, &message, path);
+            descriptors::track_open(result as c_int, message, path);
             appends::prepare_write_records(result as c_int, call.flags);
             if is_inline_change {
                 appends::invalidate_append_log(result as c_int);

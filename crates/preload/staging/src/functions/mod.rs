@@ -36,10 +36,10 @@ pub(crate) unsafe fn stage_with_message<T: ReturnValue>(
     let call = call.into();
     // SAFETY: the caller guarantees it.
     let program_path = unsafe { borrow_text(path) }.unwrap_or_default();
-    call_with_cleanup((Message::new(), ForwardedCall::begin()), |(message, _)| {
+    call_with_cleanup((Message::new(), ForwardedCall::begin()), |(message, forwarded_call)| {
         match forward_call(message, call, program_path) {
             Ok(Outcome::Proceed) => check_path_call(call, message.get_path(), || {
-                proceed(message.select_path(path), message)
+                forwarded_call.run_interruptibly(|| proceed(message.select_path(path), message))
             }),
             Ok(Outcome::Done) => T::ZERO,
             Err(error) => error.report_failure(),

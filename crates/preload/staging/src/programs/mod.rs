@@ -157,10 +157,11 @@ fn spawn_with_libc(
     variables: StringList,
     spawn: impl FnOnce(Text, StringList) -> c_int,
 ) -> c_int {
-    let _call = crate::call_state::ForwardedCall::begin();
+    // The child inherits the signal mask.
+    let call = crate::call_state::ForwardedCall::begin();
     match find_program(&mut Message::new(), path, searches) {
         Ok(staged_path) => with_complete_environment(variables, |variables| {
-            spawn(get_pointer(staged_path.or(path)), variables)
+            call.run_interruptibly(|| spawn(get_pointer(staged_path.or(path)), variables))
         }),
         Err(error) => error.0,
     }
