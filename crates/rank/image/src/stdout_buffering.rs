@@ -1,13 +1,14 @@
 //! Gives the application's `stdout` the buffering that it has under `mpiexec`. That decides the order
 //! of the lines in a file which stderr shares.
 
-use std::ffi::{CStr, c_int};
+use std::ffi::{CStr, c_char, c_int};
 use std::io;
 use std::mem::MaybeUninit;
 use std::ptr::null_mut;
 
 use respare_image_abi::patch_function_entries;
 use respare_image_abi::system_call::invoke;
+use respare_output_client::symbols::find_function;
 use respare_rank_ipc::environment::STDOUT_INODE;
 
 unsafe extern "C" {
@@ -50,6 +51,22 @@ fn is_stdout_redirected() -> bool {
     pipe_inode.and_then(|text| text.to_str().ok()?.parse().ok()) != Some(inode)
 }
 
+/// Python has chosen the buffering of its stdout at its start. Only a thread that holds the GIL changes it, as that of
+/// mpi4py does.
+fn buffer_python_lines() -> Option<()> {
+    const STATEMENT: &CStr =
+        c"(lambda stream: hasattr(stream, 'reconfigure') and not stream.closed \
+        and stream.reconfigure(line_buffering=True))(__import__('sys').__stdout__)";
+    // SAFETY: these are the signatures of Python's functions.
+    unsafe {
+        let is_true = |name| Some(find_function::<extern "C" fn() -> c_int>(name)?() != 0);
+        (is_true(c"Py_IsInitialized")? && is_true(c"PyGILState_Check")?).then_some(())?;
+        let run_statement =
+            find_function::<extern "C" fn(*const c_char) -> c_int>(c"PyRun_SimpleString")?;
+        (run_statement(STATEMENT.as_ptr()) == 0).then_some(())
+    }
+}
+
 /// Call it in `MPI_Init` of `mpi_library`, which the application has loaded.
 pub(crate) fn imitate_mpiexec(mpi_library: &CStr) -> io::Result<()> {
     // SAFETY: the names are strings, glibc allows a change of the mode at any time, and the
@@ -71,8 +88,11 @@ pub(crate) fn imitate_mpiexec(mpi_library: &CStr) -> io::Result<()> {
             return Ok(());
         }
         // Open MPI gives each rank a terminal, where the agent gives it a pipe.
+        if is_stdout_redirected() {
+            return Ok(());
+        }
+        buffer_python_lines();
         match __fbufsize(stdout) {
-            _ if is_stdout_redirected() => {}
             0 => {
                 let entry = find_symbol(c"libc.so.6", c"_IO_file_stat")
                     .ok_or_else(|| io::Error::other("its libc lacks _IO_file_stat"))?;

@@ -84,16 +84,7 @@ impl FileCatalog {
         {
             return 0;
         }
-        let read_content = || {
-            let mut file = open_unstaged(path).ok()?;
-            let is_own = file.metadata().ok()?.uid() == rustix::process::geteuid().as_raw();
-            let mut content = is_own.then(|| vec![0; library.length as usize])?;
-            file.read_exact(&mut content).ok()?;
-            let metadata = file.metadata().ok()?;
-            ((metadata.len(), metadata.modified().ok()?) == (library.length, library.modified_at))
-                .then(|| ByteBuf::from(content))
-        };
-        library.content = read_content();
+        library.content = library.read_own_content();
         library.content.as_ref().map_or(0, |content| content.len())
     }
 
@@ -176,6 +167,17 @@ pub(crate) fn is_scratch_file(path: &Path) -> bool {
 }
 
 impl MappedFile {
+    /// Returns `None` if another user owns the file, or if it has changed.
+    fn read_own_content(&self) -> Option<ByteBuf> {
+        let mut file = open_unstaged(Path::new(&self.path)).ok()?;
+        let is_own = file.metadata().ok()?.uid() == rustix::process::geteuid().as_raw();
+        let mut content = is_own.then(|| vec![0; self.length as usize])?;
+        file.read_exact(&mut content).ok()?;
+        let metadata = file.metadata().ok()?;
+        ((metadata.len(), metadata.modified().ok()?) == (self.length, self.modified_at))
+            .then(|| ByteBuf::from(content))
+    }
+
     /// Returns whether the job has removed or replaced the file, which this epoch will publish.
     pub fn is_superseded(&self) -> bool {
         !self.path.as_bytes().starts_with(PRELOAD_PREFIX)
