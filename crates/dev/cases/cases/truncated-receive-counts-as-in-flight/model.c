@@ -21,7 +21,10 @@ int main(int argc, char **argv) {
         case 1: status = MPI_Wait(receives, MPI_STATUS_IGNORE); break;
         case 2: status = MPI_Waitany(1, receives, &index, MPI_STATUS_IGNORE); break;
         case 3: status = MPI_Waitsome(1, receives, &index, indexes, (MPI_Status[1]){0}); break;
-        default: status = MPI_Waitall(2, receives, (MPI_Status[2]){0});
+        default:
+            /* Open MPI 4's MPI_Waitall can hang on a truncated receive, also under mpiexec. */
+            do status = MPI_Testall(2, receives, &index, (MPI_Status[2]){0});
+            while (status == MPI_SUCCESS && !index);
         }
         REQUIRE((status != MPI_SUCCESS) == (length == 2));
         REQUIRE(MPI_Wait(&receives[1], MPI_STATUS_IGNORE) == MPI_SUCCESS);
