@@ -646,7 +646,7 @@ impl Call {
         }
         // `MPI_UNDEFINED` is negative. A status has the position of its index in this list.
         let completed_indexes: Vec<c_int> = match operation {
-            Operation::CompleteAll { flag, .. } if self.is_flag_set(flag) => {
+            Operation::CompleteAll { flag, .. } if has_status_errors || self.is_flag_set(flag) => {
                 (0..receives.len() as c_int).collect()
             }
             Operation::CompleteAny => vec![self.read_integer(2, 0)],
