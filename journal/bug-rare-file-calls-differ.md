@@ -23,6 +23,9 @@ of `flock` and `fcntl`, except in respare's own half. The three calls use the re
 a thread with a copy of the descriptor table makes the request, as a child already did for the lease. A fork handler
 resets the count.
 
+A first version of the walk skipped a directory whose twin in a separate output directory has the same numbers, which
+`reads-escape-staging` showed. It now skips one only if a link is involved.
+
 ## Cost
 
 Counted: one `fstat` per `fgetxattr`, `flistxattr` and such `ioctl`, and one thread per call at the descriptor limit.

@@ -15,7 +15,7 @@ and the job succeeded with a wrong result.
 
 ## Fix
 
-It is an outage if the file system refuses `statfs` too, which needs no permission. It was not run on NFS again. An
+For a call, the mount probe and a rank's start, it is an outage if the file system refuses `statfs` too, which needs no permission. It was not run on NFS again. An
 outage that ends between the two calls is still missed.
 
 ## Cost

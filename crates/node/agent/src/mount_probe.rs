@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use respare_protocol::{Input, JobState, MountFault};
 use respare_publisher::directory::{OutputDirectory, get_staging_path};
-use respare_publisher::error::{OutputError, is_disk_full, is_outage_error};
+use respare_publisher::error::{
+    OutputError, is_disk_full, is_file_system_refused, is_outage_error,
+};
 use respare_shard::run_in_background;
 use respare_types::event::{OutageCause, Role};
 use respare_types::{Epoch, Incarnation, JobId};
@@ -68,7 +70,8 @@ fn describe_fault(directory: &OutputDirectory, error: Errno) -> MountFault {
         },
         None => MountFault::Failed {
             error: error.to_string(),
-            is_transient: is_outage_error(&error.into()),
+            is_transient: is_outage_error(&error.into())
+                || error == Errno::ACCESS && is_file_system_refused(&directory.staging),
         },
     }
 }

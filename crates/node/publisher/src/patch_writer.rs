@@ -170,7 +170,12 @@ impl ChangeWriter<'_> {
                 return self.durability.sync_file(&file).context("write", path);
             }
             file.sync_all().context("write", path)?;
-            if content.extents.is_empty() && length == previous_length && !is_truncated {
+            // A change of only the attributes must not make another writer's edit the job's own.
+            if content.extents.is_empty()
+                && length == previous_length
+                && !is_truncated
+                && !self.is_known_file(name, &metadata)?
+            {
                 return Ok(());
             }
             let (marker, revision) =

@@ -763,7 +763,11 @@ impl Server {
                 let file = parse_path(&path.path, None, true);
                 let action = if file.is_some() { "write" } else { "access" };
                 let path = file.map_or(OsStr::from_bytes(&path.path).into(), |file| file.name);
-                let cause = io::Error::from_raw_os_error((errno & !PREALLOCATION_FLAG) as i32);
+                // The process has found that the whole file system refuses it.
+                let cause = io::Error::from_raw_os_error(match errno & !PREALLOCATION_FLAG {
+                    number if number == libc::EACCES as u32 => libc::EIO,
+                    number => number as i32,
+                });
                 let error = OutputError::Io { action, path, cause };
                 if errno & PREALLOCATION_FLAG == 0 {
                     return Err(error);

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use respare_publisher::error::is_outage_error;
+use respare_publisher::error::{is_file_system_refused, is_outage_error};
 use respare_types::ranks::{RankFailure, RankFailureKind};
 
 use crate::generation::Worker;
@@ -12,8 +12,12 @@ impl Worker {
     pub(crate) fn report_launch_error(&mut self, error: &io::Error) {
         let description = format!("cannot start a rank: {error}");
         // Most errors have lost their number.
-        let probe = rustix::fs::statfs(&self.context.config.output_directory);
-        if is_outage_error(error) || probe.is_err_and(|error| is_outage_error(&error.into())) {
+        let directory = &self.context.config.output_directory;
+        let probe = rustix::fs::statfs(directory);
+        if is_outage_error(error)
+            || probe.is_err_and(|error| is_outage_error(&error.into()))
+            || is_file_system_refused(directory)
+        {
             let (rank, kind) = (self.ranks[0].rank, RankFailureKind::OutputFailed);
             self.emit_failure(RankFailure { ending: None, rank, kind, description });
         } else {

@@ -52,8 +52,7 @@ fn concerns_open_file(operation: &Operation) -> bool {
 /// staging directory.
 pub fn is_program_error(operation: &Operation, cause: &io::Error, staging: &Path) -> bool {
     if cause.raw_os_error() == Some(libc::EACCES) {
-        return !matches!(operation, Operation::Path(PathCall::ReportFailedWrite { .. }))
-            && !is_file_system_refused(staging);
+        return !is_file_system_refused(staging);
     }
     // A descriptor is stale in a plain run too, once another host has removed its file.
     is_caused_by_call(cause)

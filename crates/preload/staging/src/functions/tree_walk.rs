@@ -94,27 +94,34 @@ unsafe extern "C" {
     fn tdestroy(root: Opaque, free_key: unsafe extern "C" fn(Opaque));
 }
 
-type DirectoryId = (libc::dev_t, libc::ino_t);
-type KeyComparison = extern "C" fn(&DirectoryId, &DirectoryId) -> c_int;
+struct Visit {
+    id: (libc::dev_t, libc::ino_t),
+    /// Whether its path has a symbolic link.
+    is_linked: bool,
+}
+
+type KeyComparison = extern "C" fn(&Visit, &Visit) -> c_int;
 
 impl VisitedDirectories {
-    /// Returns whether the directory with `status` is new.
-    fn insert_directory(&mut self, status: &libc::stat) -> Result<bool> {
-        extern "C" fn compare_ids(first: &DirectoryId, second: &DirectoryId) -> c_int {
-            first.cmp(second) as c_int
+    /// Returns whether the directory with `status` is new. Without a link, only its twin in a separate output
+    /// directory has the same numbers, and that is another directory for the program.
+    fn insert_directory(&mut self, status: &libc::stat, is_linked: bool) -> Result<bool> {
+        extern "C" fn compare_ids(first: &Visit, second: &Visit) -> c_int {
+            first.id.cmp(&second.id) as c_int
         }
         // SAFETY: the key is initialized before its use, and belongs to the tree if that has taken it.
         unsafe {
-            let key = libc::malloc(size_of::<DirectoryId>());
+            let key = libc::malloc(size_of::<Visit>());
             if key.is_null() {
                 return Err(Errno(libc::ENOMEM));
             }
-            key.cast::<DirectoryId>().write((status.st_dev, status.st_ino));
+            key.cast::<Visit>().write(Visit { id: (status.st_dev, status.st_ino), is_linked });
             let stored_key = tsearch(key, &mut self.0, compare_ids).as_ref().copied();
             if stored_key != Some(key) {
                 libc::free(key);
             }
-            stored_key.map(|stored_key| stored_key == key).ok_or(Errno(libc::ENOMEM))
+            let stored_key = stored_key.ok_or(Errno(libc::ENOMEM))?;
+            Ok(stored_key == key || !is_linked && !(*stored_key.cast::<Visit>()).is_linked)
         }
     }
 }
@@ -156,7 +163,7 @@ impl Walk<'_> {
         }
     }
 
-    fn walk_children(&mut self, children: &Entries, level: c_int) -> c_int {
+    fn walk_children(&mut self, children: &Entries, level: c_int, is_linked: bool) -> c_int {
         let length = self.path.len();
         let separator: &[u8] = if self.path.ends_with(b"/") { b"" } else { b"/" };
         let position =
@@ -164,7 +171,7 @@ impl Walk<'_> {
         for name in children.list_names() {
             let result =
                 match self.path.append_text(separator).and_then(|()| self.path.append_text(name)) {
-                    Ok(()) => self.walk_entry(position),
+                    Ok(()) => self.walk_entry(position, is_linked),
                     Err(error) => error.report_failure(),
                 };
             self.path.truncate(length);
@@ -175,7 +182,17 @@ impl Walk<'_> {
         0
     }
 
-    fn walk_entry(&mut self, mut position: Position) -> c_int {
+    fn is_link(&self) -> bool {
+        // SAFETY: zeros are a valid status, and the pointers are those of a string and of a reference.
+        unsafe {
+            let mut status: libc::stat = mem::zeroed();
+            stat_link(self.path.as_c_pointer(), &mut status) == 0
+                && kernel::has_type(status.st_mode, S_IFLNK)
+        }
+    }
+
+    /// `is_linked` says that the walk has followed a link to the entry's parent.
+    fn walk_entry(&mut self, mut position: Position, mut is_linked: bool) -> c_int {
         // SAFETY: zeros are a valid status.
         let mut status = unsafe { mem::zeroed() };
         let mut kind = self.inspect_entry(&mut status);
@@ -186,7 +203,8 @@ impl Walk<'_> {
         if kind == EntryKind::Directory {
             // As glibc does, it enters a directory once, however many links lead there.
             if self.flags & FTW_PHYS == 0 {
-                match self.visited_directories.insert_directory(&status) {
+                is_linked = is_linked || position.level > 0 && self.is_link();
+                match self.visited_directories.insert_directory(&status, is_linked) {
                     Ok(true) => {}
                     Ok(false) => return 0,
                     Err(error) => return error.report_failure(),
@@ -205,7 +223,7 @@ impl Walk<'_> {
         if result == 0
             && let Some(children) = &children
         {
-            result = self.walk_children(children, position.level);
+            result = self.walk_children(children, position.level, is_linked);
         }
         if result == 0 && is_deferred {
             result = (self.visit)(
@@ -257,7 +275,7 @@ fn walk_tree(root: &CStr, visit: Visitor, flags: c_int, dangling_kind: EntryKind
         path: &mut path,
         visited_directories: VisitedDirectories(ptr::null_mut()),
     };
-    let result = walk.walk_entry(position);
+    let result = walk.walk_entry(position, false);
     walk.accept_action(result, FTW_SKIP_SIBLINGS)
 }
 
