@@ -44,6 +44,8 @@ install-built:
 	install -D -m 644 -t "$(root)/share/doc/respare" README.md LICENSE
 	install -D -m 644 -t "$(root)/share/doc/respare/docs" docs/*
 	tar --create examples | tar --extract --no-same-owner --directory "$(root)/share/doc/respare"
+	sed -i -e 's|\.\./include|../../../../include|g' -e 's|\.\./target/release|../../../../lib|' \
+		-e 's|\.\./target/examples|$$(PWD)/respare-examples|' "$(root)/share/doc/respare/examples/Makefile"
 
 stage-package: build
 	rm -rf "$(staging)"

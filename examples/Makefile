@@ -1,4 +1,4 @@
-# Builds the examples against this checkout's release build:
+# Builds the examples against the library in LIBRARY_DIRECTORY:
 #   make -C examples [MPICC=mpicc.mpich MPIFC=mpifort.mpich] [BUILD_DIRECTORY=...]
 MPICC ?= mpicc
 MPIFC ?= mpifort

@@ -17,6 +17,8 @@ fn packages_run_the_demo_and_link_a_fortran_example() {
 
         export PATH="$PWD/prefix/bin:$PATH" PKG_CONFIG_PATH="$PWD/prefix/lib/pkgconfig"
         respare demo
+        make -s -C prefix/share/doc/respare/examples MPICC=mpicc.openmpi "$PWD/respare-examples/c_registered_arrays"
+        respare-examples/c_registered_arrays --state-size 64KiB --steps 1 > /dev/null
         examples=prefix/share/doc/respare/examples/fortran
         mpifort.openmpi "$(pkg-config --variable=fortran_source respare)" "$examples/lattice.f90" \
             "$examples/registered_arrays.f90" $(pkg-config --libs respare) -o model
