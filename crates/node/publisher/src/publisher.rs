@@ -76,6 +76,8 @@ pub struct Publisher {
     lock: Option<PublishingLock>,
     /// The last epoch that this publisher has published completely.
     published_epoch: Epoch,
+    /// The time of the current epoch's searches for moved files, which says nothing about contention.
+    search_time: Duration,
 }
 
 impl Publisher {
@@ -85,7 +87,15 @@ impl Publisher {
         sink: Option<StdoutSink>,
         is_stopped: Arc<AtomicBool>,
     ) -> Self {
-        Self { directory, worker_index, sink, is_stopped, lock: None, published_epoch: Epoch(0) }
+        Self {
+            directory,
+            worker_index,
+            sink,
+            is_stopped,
+            lock: None,
+            published_epoch: Epoch(0),
+            search_time: Duration::ZERO,
+        }
     }
 
     /// Publishes `record`, the record of the saved `epoch`. After the job's end it does nothing.
@@ -229,6 +239,7 @@ impl Publisher {
         work: impl Fn(&mut Self) -> Result<()>,
     ) -> Result<()> {
         let (mut attempt_count, mut missing_count, start_time) = (1, 0, Instant::now());
+        self.search_time = Duration::ZERO;
         // A fenced node that is merely late leaves the lock to its successor.
         while let Err(error) = self
             .is_published(epoch)
@@ -258,7 +269,7 @@ impl Publisher {
                 return Err(error);
             }
             let max_delay = Duration::from_millis(1 << attempt_count)
-                .max(start_time.elapsed().min(MAX_RETRY_DELAY));
+                .max(start_time.elapsed().saturating_sub(self.search_time).min(MAX_RETRY_DELAY));
             self.wait_for_publication(epoch, max_delay.mul_f64(rand::random()));
             if self.is_stopped.load(Relaxed) {
                 return Err(error);
@@ -307,7 +318,11 @@ impl Publisher {
         create_publication_marker(directory)?;
         let is_applied = match writer.apply_changes(epoch, &changes, &journal) {
             Err(error) if !is_late => {
-                Err(record_moved_files(lock, epoch, (&changes, &journal), base_inodes, error)?)
+                let start_time = Instant::now();
+                let result =
+                    record_moved_files(lock, epoch, (&changes, &journal), base_inodes, error);
+                self.search_time += start_time.elapsed();
+                Err(result?)
             }
             result => result,
         }?;

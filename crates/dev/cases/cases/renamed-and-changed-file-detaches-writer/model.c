@@ -21,6 +21,7 @@ int main(int argc, char **argv) {
     for (int index = 1; index < argc; index++) {
         variant = argv[index];
         if (is_variant("before") || is_variant("both")) write_line(variant, "log", "a", "before\n");
+        if (is_variant("truncated")) write_line(variant, "log", "w", "new\n");
         if (is_variant("overwritten")) write_line(variant, "log", "r+", "HEAD");
         FILE *file = is_variant("held") ? fopen("held.log", "a") : NULL;
         if (file) REQUIRE(fputs("before\n", file) >= 0 && !fflush(file));
