@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
-use respare_output_client::protocol::{PathCall, Reply};
+use respare_output_client::protocol::{OWNER_CHANGE_FLAG, PathCall, Reply};
 use respare_publisher::attributes::copy_file;
 use respare_publisher::directory::{
     find_metadata, generate_unique_name, list_directory, read_marker, remove_file_if_present,
@@ -171,7 +171,10 @@ impl Workspace {
             }
             (_, None) => Err(refuse(libc::ENOENT)),
             (PathCall::ChangeExtendedAttribute { .. }, Some(_)) => Err(refuse(libc::ENOTSUP)),
-            (PathCall::ChangeAttributes { .. }, Some(entry)) => {
+            (PathCall::ChangeAttributes { flags, .. }, Some(entry)) => {
+                if flags & OWNER_CHANGE_FLAG != 0 {
+                    self.check_owner(name)?;
+                }
                 hold_original(self, name, &entry, |this| {
                     this.prepare_attribute_change(name, &entry, process_id)
                 })
@@ -182,7 +185,8 @@ impl Workspace {
                 Ok(Reply::Done)
             }
             (PathCall::ChangeDirectory { .. }, Some(entry)) if entry.metadata.is_dir() => {
-                self.choose_current_directory(name).map(reply_with_path)
+                let path = self.choose_current_directory(name)?;
+                self.record_held_directory(&path, name).map(|()| reply_with_path(path))
             }
             (_, Some(_)) if name.is_root() && !name.is_outside() => {
                 let reply = self.inspect_launch_attributes(is_in_output_directory)?;
@@ -435,7 +439,9 @@ impl Workspace {
         if input.canonicalize().is_ok_and(|canonical| canonical == input)
             && input.is_dir()
             && self.directory_handles.find_new_name(&input).is_none()
-            && self.read_whiteout(name)?.is_none()
+            && (self.read_whiteout(name)?.is_none()
+                || self.is_directory_published(name)?
+                    && self.is_handle_outdated(&self.get_staged_path(name), name)?)
         {
             return Ok(input);
         }

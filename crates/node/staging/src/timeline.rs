@@ -253,6 +253,7 @@ impl Timeline {
             self.workspace.check_moved_files()?;
         }
         let process_ids = Vec::from_iter(clients.values().flat_map(Client::iterate_process_ids));
+        self.workspace.update_changed_mirrors(&process_ids)?;
         self.workspace.check_removed_links(&process_ids)?;
         self.workspace.mark_held_orphans(&process_ids)?;
         let written = usages.iter().filter(|(_, usage)| usage.access != Access::Read);
@@ -265,6 +266,7 @@ impl Timeline {
             }
             add_usage(&mut usages, name.clone(), Usage { access, history, ..Usage::default() });
         }
+        self.workspace.check_held_directories()?;
         self.workspace.mark_unsealed_copies(&mut usages)?;
         // The round can be cancelled, and a mapping can end before the next one.
         self.workspace
@@ -345,6 +347,8 @@ impl Timeline {
                 self.changed_blocks = Some(ChangedBlocks::new());
                 if let Round::Seal(epoch) = round {
                     self.workspace.seal_imports(Some(epoch))?;
+                    let seal = (self.generation, epoch);
+                    self.workspace.seal_held_directories(clients, seal, self.published_epoch)?;
                     self.finish_seal(epoch, clients)
                 } else {
                     self.workspace.seal_imports(None)?;
