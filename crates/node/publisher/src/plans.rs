@@ -90,7 +90,10 @@ pub fn prepare_plans(
     for batch in batches.iter().filter(|batch| batch.has_plan()) {
         let path = get_prepared_path(directory, batch.epoch, worker_index);
         if batch.epoch == epoch || !is_present(&path) {
-            retry_transient(|| write_plan_file(directory, &path, batch, Some(generation)))?;
+            let base_inodes = read_base_inodes(directory, &batch.changes);
+            retry_transient(|| {
+                write_plan_file(directory, &path, batch, Some(generation), &base_inodes)
+            })?;
         }
     }
     let Some(first) = batches.iter().find(|batch| batch.has_plan() && batch.epoch < epoch) else {
@@ -141,7 +144,11 @@ fn rename_prepared_plan(
 pub fn write_plan(directory: &OutputDirectory, worker_index: u32, batch: &Batch) -> Result<()> {
     if !rename_prepared_plan(directory, batch.epoch, worker_index)? {
         let path = get_plan_path(directory, batch.epoch, worker_index, SEALED_EXTENSION);
-        write_plan_file(directory, &path, batch, None)?;
+        // A file can have been moved since the earlier plan was written.
+        let base_inodes = PlanFile { path: path.clone(), is_verified: false }
+            .read()
+            .map_or_else(|_| read_base_inodes(directory, &batch.changes), |plan| plan.base_inodes);
+        write_plan_file(directory, &path, batch, None, &base_inodes)?;
     }
     // The results can be on a file system that commits sooner.
     sync_path(&directory.staging.join(PLANS_DIRECTORY))
@@ -152,6 +159,7 @@ fn write_plan_file(
     path: &Path,
     batch: &Batch,
     generation: Option<Generation>,
+    base_inodes: &BaseInodes,
 ) -> Result<()> {
     let bytes = encode(&(
         batch.plan_count,
@@ -159,7 +167,7 @@ fn write_plan_file(
         &batch.changes,
         &batch.journal,
         generation,
-        read_base_inodes(directory, &batch.changes),
+        base_inodes,
     ));
     write_synced_file(directory, path, &bytes)
 }

@@ -16,6 +16,7 @@ use respare_publisher::directory::{OutputDirectory, list_directory};
 use respare_publisher::error::OutputError;
 use respare_publisher::faults::{run_with_fault, run_with_handler};
 use respare_publisher::publisher::Publisher;
+use respare_publisher::publishing_lock::PublishingLock;
 use respare_publisher::record::OutputRecord;
 use respare_types::{Epoch, Generation};
 
@@ -403,6 +404,26 @@ fn appender_follows_the_rename_of_a_published_file() {
     }
 }
 
+/// Fences the publisher of `node`. Returns a function that waits until a later one counts as ended: a child that
+/// another test has just forked shares its lock.
+fn watch_publishers(node: &Node) -> impl Fn() {
+    let directory = OutputDirectory::new(&node.output_directory, node.job_id);
+    PublishingLock::acquire(&directory).and_then(|lock| lock.fence_predecessors()).unwrap();
+    move || {
+        let list_entries =
+            |path: PathBuf| fs::read_dir(path).into_iter().flatten().map(|it| it.unwrap().path());
+        for path in list_entries(directory.staging.join("publisher"))
+            .flat_map(list_entries)
+            .flat_map(list_entries)
+        {
+            if path.file_name().unwrap().to_string_lossy().starts_with("alive-") {
+                let file = fs::File::open(path).unwrap();
+                file.lock().and_then(|()| file.unlock()).unwrap();
+            }
+        }
+    }
+}
+
 #[test]
 fn appender_follows_a_file_that_one_epoch_changes_and_renames() {
     for (script, expected) in [
@@ -415,7 +436,8 @@ fn appender_follows_a_file_that_one_epoch_changes_and_renames() {
             let record = seal_second_script(&mut node, ["echo own > log", script]);
             let mut file =
                 fs::File::options().append(true).open(node.output_directory.join("log")).unwrap();
-            let has_crashed = publish_with_crash(&node, &record, point_index, || {});
+            let has_crashed =
+                publish_with_crash(&node, &record, point_index, watch_publishers(&node));
             file.write_all(b"other\n").unwrap();
             let actual = ["old", "log"].map(|name| node.read_output(name));
             assert_eq!(
@@ -444,8 +466,10 @@ fn appends_follow_a_log_that_is_rotated_before_their_publication() {
             Publisher::new(directory.clone(), 0, None, Default::default())
                 .publish(Epoch(2), &record)
         };
+        let wait_for_publisher = watch_publishers(&node);
         let crash = || Err(OutputError::Other("crashed".into()));
         let has_crashed = run_with_fault(point_index, crash, publish).is_some();
+        wait_for_publisher();
         publish().unwrap();
         assert_eq!(node.read_output("log.1"), "1\n2\n3\n", "at {point_index}");
         assert!(!directory.root.join("log").exists(), "at {point_index}");
