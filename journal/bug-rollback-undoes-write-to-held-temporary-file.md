@@ -17,10 +17,9 @@ rank can hold its lock.
 ## Fix
 
 `scratch/foreign.rs`. If no holder has changed the file, the restore keeps the name. The descriptors get that file if it starts with the saved
-bytes, and otherwise a copy without a name. A locked file gets its new inode from its current content.
+bytes, and otherwise a copy without a name. A locked file gets any new inode from its current content.
 
-Cost: one flag per held file in a cut's exchange. Left: another process's open descriptor of a locked file stays with the old inode. Keeping the inode was
-rejected, since that process could then hold the lock and fail the restore.
+Cost: one flag per held file in a cut's exchange.
 
 ## Test
 

@@ -25,5 +25,5 @@ Cost, counted: one more lookup per `stat` of a staged file and per staged remova
 
 ## Test
 
-The cases `write-to-own-hard-link-ends-job` and `write-to-moved-hard-link-ends-job`. Five variants of `own-hard-link-misses-later-write` and `moved-temporary-hard-link-split`,
+The cases `write-to-own-hard-link-ends-job`, `write-to-hard-link-ends-regions-job` and `write-to-moved-hard-link-ends-job`. Five variants of `own-hard-link-misses-later-write` and `moved-temporary-hard-link-split`,
 and one of a unit test, required the stop; they now require the plain result.

@@ -6,7 +6,7 @@
 use std::os::unix::fs::MetadataExt;
 
 use respare_publisher::directory::{list_directory, read_marker};
-use respare_publisher::error::{OutputError, Result};
+use respare_publisher::error::Result;
 use respare_publisher::identity::Identity;
 use respare_publisher::name::OutputName;
 use respare_publisher::revision::Revision;
@@ -28,8 +28,8 @@ fn is_changed(entry: &Entry, input: &Entry) -> bool {
     !Revision::from_metadata(&input.metadata).matches(&entry.metadata)
 }
 
-/// Returns the other link through which the program has changed `entry`, that of `name`. Fails if there is
-/// one and the call `is_change`, since each name would be published with its own content.
+/// Returns the other link through which the program has changed `entry`, that of `name`. If the call
+/// `is_change`, both names are published from now on.
 pub fn find_changed_link(
     workspace: &Workspace,
     name: &OutputName,
@@ -57,10 +57,7 @@ pub fn find_changed_link(
         {
             continue;
         } else if is_change && other != *name {
-            return Err(OutputError::Unprotected(format!(
-                "the program has changed the input \"{other}\", and opens its hard link \"{name}\" for \
-                 writing; make one of them a symbolic link, or omit --output-directory"
-            )));
+            workspace.add_input_mirror(&other, name)?;
         }
         return Ok(Some((other, copy)));
     }

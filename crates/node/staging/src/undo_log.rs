@@ -337,8 +337,10 @@ impl UndoLog {
         let mut displaced_versions = DisplacedVersions::new(directory, link);
         for (Reverse(generation), _, entry_path) in entries {
             if let Some((path, original, content)) = read_entry(&entry_path)? {
-                // `path` was canonical, so it now names another file, which can be the user's.
-                let is_redirected = has_symbolic_link_ancestor(&path, root)?;
+                // `path` was canonical, so it now names another file, which can be the user's, unless a
+                // process has moved its directory and left a link.
+                let is_redirected = has_symbolic_link_ancestor(&path, root)?
+                    && !has_recorded_parent(&entry_path, &path)?;
                 // In a generation between the two, the rank can have changed another host's file.
                 if !is_redirected
                     && generation.0 + 1 == self.generation.0
@@ -514,7 +516,8 @@ fn persist_entry(
     let directory = entry_path.parent().expect("an entry lies in a directory");
     create_log_directory(directory)?;
     let mut entry = NamedTempFile::new_in(directory)?;
-    let header = postcard::to_stdvec_cobs(&(path.as_os_str().as_bytes(), original));
+    let header =
+        postcard::to_stdvec_cobs(&(path.as_os_str().as_bytes(), original, read_parent_id(path)));
     entry.write_all(&header.map_err(io::Error::other)?)?;
     if let Some(mut content) = content {
         io::copy(&mut content, entry.as_file_mut())?;
@@ -524,6 +527,20 @@ fn persist_entry(
         Err(failure) if failure.error.kind() == ErrorKind::AlreadyExists => Ok(false),
         result => result.map(|_| true).map_err(Into::into),
     }
+}
+
+/// Returns `None` without a birth time, which tells the directory from a later one with its inode number.
+fn read_parent_id(path: &Path) -> Option<(u64, SystemTime)> {
+    let parent = path.parent()?.metadata().ok()?;
+    Some((parent.ino(), parent.created().ok().filter(|&it| it > SystemTime::UNIX_EPOCH)?))
+}
+
+/// Returns whether `path` leads into the directory that it was in when its entry was made.
+fn has_recorded_parent(entry_path: &Path, path: &Path) -> io::Result<bool> {
+    let mut header = Vec::new();
+    BufReader::new(File::open(entry_path)?).read_until(0, &mut header)?;
+    let header = postcard::from_bytes_cobs::<(Vec<u8>, Original, Option<_>)>(&mut header);
+    Ok(header.is_ok_and(|(.., id)| id.is_some() && id == read_parent_id(path)))
 }
 
 /// Returns `None` if another agent has applied the entry.

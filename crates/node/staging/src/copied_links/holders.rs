@@ -21,6 +21,7 @@ use respare_publisher::change_time::ChangeTime;
 use respare_publisher::directory::{find_metadata, read_marker, remove_file_if_present};
 use respare_publisher::error::{IoContext, OutputError, Result};
 use respare_publisher::journal::EventKind;
+use respare_publisher::name::OutputName;
 use respare_publisher::order::NameEvent;
 use respare_publisher::other_writers::has_holder;
 
@@ -78,6 +79,10 @@ impl NamedFile {
     pub(super) fn to_entry(&self) -> Entry {
         let (path, metadata) = (self.path.clone(), self.metadata.clone());
         Entry { layer: self.layer.unwrap_or(Layer::Input), path, metadata }
+    }
+
+    fn is_linked_input(&self) -> bool {
+        self.layer == Some(Layer::Input) && self.metadata.nlink() > 1
     }
 
     /// The kernel joins the unstaged names of one inode.
@@ -154,12 +159,34 @@ impl Workspace {
             && find_temporary_path(&located.target.location) == Some(&file.path))
     }
 
+    /// Makes `name`, an unchanged hard link of an input, a mirror of the changed link `holder`.
+    pub fn add_input_mirror(&self, holder: &OutputName, name: &OutputName) -> Result<()> {
+        let files = self.find_staged_file(holder)?.zip(self.find_staged_file(name)?);
+        let (holder, mirror) = files.ok_or(OutputError::Locked)?;
+        let group = match self.read_revision(&holder.get_revision_name())? {
+            Some((group, _)) => group,
+            None => self.get_copied_links_path().join(format!("group-input-{}", holder.id)),
+        };
+        self.add_known_state(&group, &mirror.metadata)?;
+        self.add_member(&group, &holder)?;
+        self.add_member(&group, &mirror)?;
+        self.set_group_holder(&group, &holder)
+    }
+
     /// Returns the member that can become the holder before a change of `member`.
     fn select_holder(&self, member: &Member, may_be_input: bool) -> Result<Option<NamedFile>> {
         let group = &member.group;
         self.restore_unstaged_members(group)?;
         let files = self.list_members(group)?.into_iter().map(|it| it.file);
         let (mut unstaged, mut staged): (Vec<_>, Vec<_>) = files.partition(|it| it.layer.is_none());
+        // A rollback has preceded the first update of the mirrors of `add_input_mirror`.
+        let mut has_only_input_mirrors = unstaged.is_empty() && staged.len() > 1;
+        for file in staged.iter().filter(|it| !it.is_same_member(&member.file)) {
+            has_only_input_mirrors &= file.is_linked_input() && has_known_state(group, file)?;
+        }
+        if has_only_input_mirrors {
+            return Ok(staged.into_iter().find(|it| it.is_same_member(&member.file)));
+        }
         let mut open_indices = Vec::new();
         for (index, file) in staged.iter().enumerate() {
             let entry = file.to_entry();
@@ -167,7 +194,7 @@ impl Workspace {
             if file.metadata.uid() != rustix::process::geteuid().as_raw()
                 || format_state(&file.metadata) != format_state(&staged[0].metadata)
                 || self.find_linked_file(&file.name, &entry)?.is_some()
-                || entry.layer == Layer::Input && file.metadata.nlink() > 1
+                || file.is_linked_input()
                 || unstaged.iter().any(|other| other.to_entry().is_same_file(&entry))
             {
                 return Ok(None);

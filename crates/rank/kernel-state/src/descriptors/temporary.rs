@@ -1,6 +1,6 @@
 //! What a rank has left in the temporary directories of its node.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::env;
 use std::ffi::CString;
 use std::fs::{self, Permissions};
@@ -148,6 +148,21 @@ pub fn restore_entries(entries: &[TemporaryEntry]) -> Result<(), Error> {
             return Err(io::Error::other(cause)).context(entry.describe_action());
         }
         entry.restore()?;
+    }
+    join_symbolic_links(entries)
+}
+
+/// Makes the symbolic links that had one inode hard links again. Another rank can do the same meanwhile.
+fn join_symbolic_links(entries: &[TemporaryEntry]) -> Result<(), Error> {
+    let mut first_paths = HashMap::new();
+    for entry in entries.iter().filter(|entry| matches!(entry.content, Content::SymbolicLink(_))) {
+        let (path, Some((id, _))) = (entry.path.as_path(), entry.status) else { continue };
+        let first_path = *first_paths.entry(id).or_insert(path);
+        if first_path != path
+            && (remove_link(path).and_then(|()| fs::hard_link(first_path, path))).is_err()
+        {
+            entry.restore()?;
+        }
     }
     Ok(())
 }

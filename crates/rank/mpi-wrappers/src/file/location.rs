@@ -1,5 +1,7 @@
 //! The name under which a restore finds an open file.
 
+mod fingerprint;
+
 use std::ffi::{CStr, CString, OsStr};
 use std::mem::MaybeUninit;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
@@ -8,6 +10,7 @@ use std::path::{Path, PathBuf};
 use respare_image::{fail_generation, fail_restore, report_input};
 use respare_image_abi::system_call::{check_result, invoke};
 
+use self::fingerprint::Fingerprint;
 use crate::abi;
 use crate::function::call_lower_symbol;
 
@@ -32,6 +35,10 @@ pub struct Location {
     path_index: usize,
     /// The result of [`read_version`] at the last cut, if the file was an input.
     input_version: Option<[i64; 3]>,
+    /// `None` once the file has changed, or a cut has found it to be no temporary input.
+    fingerprint: Option<Fingerprint>,
+    /// Whether the last cut has found the file open only for reading.
+    is_read_only: bool,
     /// The kernel's path of the file at the last cut, if that was a working copy.
     working_copy: Option<CString>,
 }
@@ -59,6 +66,8 @@ impl Location {
             staged_identity: None,
             path_index: 0,
             input_version: None,
+            fingerprint: None,
+            is_read_only: false,
             working_copy: None,
         };
         // `MPI_File_close` must remove a link itself, and not its target.
@@ -75,6 +84,7 @@ impl Location {
             !path.as_bytes().contains(&b':')
                 && (!abi::is_open_mpi() || length <= MAX_OPEN_MPI_NAME_LENGTH)
         }));
+        location.fingerprint = location.paths.last().and_then(|path| Fingerprint::read(path));
         location.record_identity();
         location
     }
@@ -82,6 +92,9 @@ impl Location {
     pub fn record_identity(&mut self) {
         self.identity = read_identity(&self.paths[self.path_index]);
         self.staged_identity = read_staged_identity(&self.paths[self.path_index]);
+        if let Some(fingerprint) = &mut self.fingerprint {
+            fingerprint.record_version(&self.paths[self.path_index]);
+        }
     }
 
     /// Returns whether the file is a device or a pipe, which rejects `fsync`.
@@ -116,13 +129,21 @@ impl Location {
         let is_input = report_input(path).ok_or_else(describe_error)?;
         self.input_version =
             is_input.then(|| read_version(path).ok_or_else(describe_error)).transpose()?;
+        self.fingerprint
+            .take_if(|it| is_input || self.working_copy.is_some() || !it.is_current(path));
+        self.is_read_only = true;
         Ok(())
     }
 
     /// Ends the restore unless the name still leads to the input of the cut.
     pub fn check_input(&self) {
         let path = &self.paths[self.path_index];
-        if self.input_version.is_some_and(|version| read_version(path) != Some(version)) {
+        if self.is_read_only && self.fingerprint.as_ref().is_some_and(|it| !it.matches(path)) {
+            fail_restore(&format!(
+                "the temporary input {path:?}, which it has open with MPI-IO, was removed or has other \
+                 content than at the checkpoint"
+            ));
+        } else if self.input_version.is_some_and(|version| read_version(path) != Some(version)) {
             fail_restore(&format!(
                 "the input {path:?}, which it has open with MPI-IO, was removed or has another size \
                  or modification time than at the checkpoint"

@@ -3,14 +3,34 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
+use std::time::{Duration, Instant};
 
 use respare_output_client::protocol::RESTORED_FILE_PREFIX;
-use rustix::fs::{FileType, OFlags};
+use rustix::fs::{FileType, FlockOperation, OFlags, flock};
+use rustix::process::{Flock, FlockType, fcntl_getlk};
 
 use super::content::read_bytes;
 use super::{ScratchFile, SparseBytes};
 use crate::descriptors::file::{FileVersion, SavedPath};
 use crate::descriptors::reopen_descriptor;
+
+/// How long a restore waits for the killed ranks to release their locks, before it gives a file a new inode.
+const UNLOCK_TIMEOUT: Duration = Duration::from_millis(200);
+const UNLOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Returns whether all locks on `name` end in time. It returns `false` if that cannot be told.
+fn wait_until_unlocked(name: &SavedPath) -> io::Result<bool> {
+    let (file, deadline) = (name.open_directly(OFlags::RDONLY)?, Instant::now() + UNLOCK_TIMEOUT);
+    while fcntl_getlk(&file, &Flock::from(FlockType::WriteLock)) != Ok(None)
+        || flock(&file, FlockOperation::NonBlockingLockExclusive).is_err()
+    {
+        if Instant::now() > deadline {
+            return Ok(false);
+        }
+        std::thread::sleep(UNLOCK_POLL_INTERVAL);
+    }
+    Ok(true)
+}
 
 /// Gives `name` a new inode with its current content. A paused rank can still hold a lock on the old one.
 fn renew_inode(name: &SavedPath) -> io::Result<()> {
@@ -61,7 +81,7 @@ impl ScratchFile {
             self.fill_file(&mut file, content)?;
             return reopen_descriptor(file, OFlags::PATH);
         }
-        if self.has_lock && (is_foreign || self.is_kept) {
+        if self.has_lock && (is_foreign || self.is_kept) && !wait_until_unlocked(name)? {
             renew_inode(name)?;
         }
         name.open_directly(OFlags::PATH)

@@ -86,7 +86,7 @@ impl ScratchFile {
     pub fn keep_if_listed(&mut self, paths: &std::collections::HashSet<&std::path::Path>) {
         let is_listed =
             |name: &SavedPath| paths.contains(name.as_path()) && name.as_path().is_file();
-        // A locked file gets a new inode under one name.
+        // A locked file can get a new inode under one name.
         let max_name_count = if self.has_lock { 1 } else { usize::MAX };
         if (1..=max_name_count).contains(&self.names.len()) && self.names.iter().all(is_listed) {
             self.is_kept = true;
