@@ -819,6 +819,12 @@ impl Server {
                 {
                     return Err(OutputError::Locked);
                 }
+                let _generation_locks = temporary_paths.lock_generation(
+                    path_call,
+                    &located,
+                    directories,
+                    timeline.generation,
+                )?;
                 located.target.is_redirected |= redirected_call.is_some();
                 // The working copies of a repeated initialization need not match the published files.
                 let may_refresh = is_current && !is_reinitializing;

@@ -13,14 +13,14 @@ use respare_output_client::protocol::{
     PathCall, REORDERED_ENTRY_PREFIX, RESTORED_FILE_PREFIX, TEMPORARY_LIST_BYTES,
 };
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
-use respare_types::Epoch;
+use respare_types::{Epoch, Generation};
 
 use crate::append_log::{AppendLogs, LogStart, Opener, invalidate_logs, is_append_open};
 use crate::cache_entries;
 use crate::disk_space::get_available_bytes;
 use crate::inode_history::InodeHistory;
 use crate::location::{LocatedCall, Location, Policy, UnstagedDirectories};
-use crate::path_calls::is_write_open;
+use crate::path_calls::{is_change, is_write_open};
 use crate::path_status::is_absent;
 use crate::readers::tolerate_exit;
 use crate::undo_log::UndoLog;
@@ -174,6 +174,27 @@ fn is_overwrite_open(call: &PathCall) -> bool {
 impl TemporaryPaths {
     pub fn is_empty(&self) -> bool {
         self.changes.is_empty()
+    }
+
+    /// Calls [`UndoLog::lock_generation`] for each path that `call` can change.
+    pub fn lock_generation(
+        &self,
+        call: &PathCall,
+        LocatedCall { source, target }: &LocatedCall,
+        directories: &UnstagedDirectories,
+        generation: Generation,
+    ) -> Result<Vec<fs::File>> {
+        let may_change = is_change(call)
+            || matches!(call, PathCall::ChangeAttributes { .. })
+            || matches!(call, PathCall::Open { flags, .. } if *flags as i32 & libc::O_CREAT != 0);
+        let Some(undo_log) = self.undo_log.as_ref().filter(|_| may_change) else {
+            return Ok(Vec::new());
+        };
+        let paths = source
+            .iter()
+            .chain([target])
+            .filter_map(|it| directories.find_saved_path(&it.location));
+        paths.filter_map(|path| undo_log.lock_generation(path, generation).transpose()).collect()
     }
 
     /// Runs before the rank makes `call`. Returns whether that opens a file whose overwrites need a log.

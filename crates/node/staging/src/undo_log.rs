@@ -9,6 +9,7 @@
 //! started ranks. It therefore reaches every path through a link to `/`, which its successor removes.
 
 mod displaced_versions;
+mod generation_fence;
 mod in_place;
 mod reordering;
 
@@ -279,6 +280,10 @@ impl UndoLog {
     /// Applies and removes the entries of earlier generations.
     pub fn undo_earlier_generations(&self) -> Result<()> {
         let directories = self.search_directories();
+        for directory in &directories {
+            self.fence_earlier_generations(directory)
+                .context("fence the changes listed in", directory)?;
+        }
         let apply_to_all = |apply: &dyn Fn(&Path, &RootLink) -> io::Result<()>| {
             directories.iter().try_for_each(|directory| {
                 Self::run_exclusively(directory, |link| apply(directory, link))
