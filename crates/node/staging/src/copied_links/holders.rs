@@ -372,7 +372,13 @@ impl Workspace {
         self.histories.current_stamp = None;
         let groups = self.changed_link_groups.get_mut().expect("no holder panics").clone();
         for (group, previous_time) in groups {
-            let Some(holder) = self.find_group_holder(&group)? else { continue };
+            let Some(holder) = self.find_group_holder(&group)? else {
+                // Otherwise another worker may be renaming the holder.
+                if self.list_members(&group)?.len() < 2 {
+                    self.changed_link_groups.get_mut().expect("no holder panics").remove(&group);
+                }
+                continue;
+            };
             let mut time = ChangeTime::from_metadata(&holder.metadata);
             let is_open = is_open_for_writing(&holder.path, process_ids)?;
             let is_unchanged = previous_time.is_some_and(|it| time.follow(&it));
