@@ -26,11 +26,11 @@ latter also makes that thread's calls through glibc's internal entries skip stag
 
 ## Fix
 
-Each forwarded call blocks the signals of timers, `SIGINT`, `SIGUSR1`, `SIGUSR2`, `SIGCHLD` and `SIGIO`, except during the
+In a program without threads, each forwarded call blocks the signals of timers, `SIGINT`, `SIGUSR1`, `SIGUSR2`, `SIGCHLD` and `SIGIO`, except during the
 program's own system call, which has a cleanup handler. A cleanup handler alone would not do: a signal is delivered just when
 `socket` returns, before its descriptor is stored. `SIGTERM` stays unblocked, so that it ends a process that waits for the agent.
 
-Left: a jump from the handler of another signal, or out of a `write` to a temporary file.
+Left: [a program with threads](bug-timeout-handler-runs-on-other-thread.md), a jump from the handler of another signal, or out of a `write` to a temporary file.
 
 ## Cost
 

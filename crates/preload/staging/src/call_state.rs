@@ -2,11 +2,13 @@
 
 use core::cell::Cell;
 use core::ffi::{c_int, c_uint, c_void};
-use core::sync::atomic::AtomicU32;
+use core::ptr;
 use core::sync::atomic::Ordering::SeqCst;
+use core::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32};
 
 use respare_interpose::SavedErrno;
 
+use crate::identity::is_serving_program;
 use crate::system_calls::call_kernel_directly;
 
 /// The number of [`ActiveCall`] values. A process image is valid only while it is 0.
@@ -78,8 +80,23 @@ pub(crate) fn has_staged_paths() -> bool {
     get_thread_state().staged_call_depth.get() != 0
 }
 
+/// `__libc_single_threaded`, which glibc has from 2.32 on.
+static SINGLE_THREADED_FLAG: AtomicPtr<AtomicBool> = AtomicPtr::new(ptr::null_mut());
+
+pub(crate) fn find_single_threaded_flag() {
+    // SAFETY: the name is a string. `dlerror` discards the error of a failed lookup.
+    unsafe {
+        let flag = libc::dlsym(libc::RTLD_DEFAULT, c"__libc_single_threaded".as_ptr());
+        if flag.is_null() {
+            libc::dlerror();
+        }
+        SINGLE_THREADED_FLAG.store(flag.cast(), SeqCst);
+    }
+}
+
 /// Blocks the signals whose handlers commonly leave a call with `siglongjmp`, which would leak its descriptors and
-/// counts. The kernel too runs no handler within `stat`. Signals that end a process stay unblocked.
+/// counts. The kernel too runs no handler within `stat`. Signals that end a process stay unblocked, and so do all
+/// if the program has another thread, to which the kernel would give them.
 struct DeferredSignals {
     /// Those that the program has not blocked itself.
     mask: Cell<u64>,
@@ -101,6 +118,12 @@ impl DeferredSignals {
     }
 
     fn block_signals(&self) {
+        // SAFETY: the pointer is null, or that of glibc's flag.
+        let flag = unsafe { SINGLE_THREADED_FLAG.load(SeqCst).as_ref() };
+        // The flag of respare's own half says nothing about the program's threads.
+        if !flag.is_some_and(|flag| flag.load(SeqCst)) || !is_serving_program() {
+            return;
+        }
         use libc::{SIGALRM, SIGCHLD, SIGINT, SIGIO, SIGPROF, SIGUSR1, SIGUSR2, SIGVTALRM};
         let signals = [SIGALRM, SIGVTALRM, SIGPROF, SIGINT, SIGUSR1, SIGUSR2, SIGCHLD, SIGIO];
         let mask = signals.into_iter().fold(0, |mask, signal| mask | 1 << (signal - 1));

@@ -26,6 +26,7 @@ extern "C" fn start_process(_argument_count: c_int, arguments: StringList) {
     has_agent();
     libraries::check_dependencies();
     call_state::register_fork_handler();
+    call_state::find_single_threaded_flag();
     reads::start_watching();
     writes::start_logging();
 }

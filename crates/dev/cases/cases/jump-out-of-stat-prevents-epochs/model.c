@@ -1,3 +1,4 @@
+#include <pthread.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <sys/stat.h>
@@ -20,8 +21,12 @@ static void wait_for_file(const char *path) {
     while (is_variant("stat") ? stat(path, &status) : access(path, F_OK)) {}
 }
 
+static void *exit_thread(void *argument) { return argument; }
+
 int main(int argc, char **argv) {
     initialize_model(argc, argv, MPI_THREAD_SINGLE);
+    pthread_t thread;
+    if (getenv("HAS_THREAD")) REQUIRE(!pthread_create(&thread, NULL, exit_thread, NULL) && !pthread_join(thread, NULL));
     signal(SIGALRM, handle_timeout);
     for (int step = 0; step < 30; step++) {
         advance_model();
