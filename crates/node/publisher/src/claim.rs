@@ -54,12 +54,20 @@ struct Claim {
     time: Option<FileTime>,
 }
 
+fn has_logs(path: &Path) -> Result<bool> {
+    Ok(find_metadata(&path.join(STDOUT_DIRECTORY).join(get_log_name(Rank(0))))?.is_some())
+}
+
+/// Returns the path of a file that exists if the first claim has found output of jobs whose records are gone.
+pub(crate) fn get_lost_records_path(directory: &OutputDirectory) -> PathBuf {
+    directory.get_hidden_path("lost-records")
+}
+
 /// Fails if a new job could not claim `path`. Changes nothing.
 pub fn check_output_directory(path: &Path, allow_continuation: bool) -> Result<()> {
     nfs::detect_mount(path);
     // A job claims before it publishes, so in this order its logs are never seen without its claim.
-    let has_logs =
-        find_metadata(&path.join(STDOUT_DIRECTORY).join(get_log_name(Rank(0))))?.is_some();
+    let has_logs = has_logs(path)?;
     let claims = read_claims(path)?;
     if has_logs && claims.is_empty() && !allow_continuation {
         return Err(OutputError::UnclaimedOutput { path: path.into() });
@@ -74,6 +82,8 @@ pub fn check_output_directory(path: &Path, allow_continuation: bool) -> Result<(
 /// With `allow_continuation`, the job may add to the output of a job that has ended.
 pub fn claim_output_directory(path: &Path, job_id: JobId, allow_continuation: bool) -> Result<u64> {
     let directory = OutputDirectory::new(path, job_id);
+    // See `check_output_directory` for this order.
+    let has_logs = has_logs(path)?;
     loop {
         let claims = read_claims(path)?;
         if let Some(claim) = claims.iter().find(|claim| claim.job_id == job_id) {
@@ -83,6 +93,11 @@ pub fn claim_output_directory(path: &Path, job_id: JobId, allow_continuation: bo
             // Other nodes of this job may be removing it too.
             let _ = remove_tree_if_present(&directory.staging);
             return Err(error);
+        }
+        if has_logs && claims.is_empty() {
+            let marker = get_lost_records_path(&directory);
+            create_staging(&directory)?;
+            File::create(&marker).context("create", &marker)?;
         }
         // The next iteration reads which job won: NFS can report a failure of a link that it made.
         let claim_path = get_claim_path(path, claims.len());

@@ -18,7 +18,7 @@ use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
-use crate::claim::{get_claim_path, read_claim_time};
+use crate::claim::{get_claim_path, get_lost_records_path, read_claim_time};
 use crate::directory::{
     OutputDirectory, TOMBSTONES_DIRECTORY, find_metadata, generate_unique_name, list_directory,
     read_marker, remove_file_if_present, rename_path, report_damage,
@@ -189,8 +189,9 @@ impl OutputDirectory {
         if get_change_time(published) >= read_claim_time(self)? {
             return Ok(true);
         }
-        if let Some(record) = &record {
-            self.check_not_only_touched(record, input)?;
+        match &record {
+            Some(record) => self.check_not_only_touched(record, input)?,
+            None => self.check_records_not_lost(name, input, published)?,
         }
         // A copy renews only `st_ctime`, and a restore from a backup sets an old modification time.
         let is_later_by_both_times = get_modification_time(input.metadata) >= published_at
@@ -200,6 +201,30 @@ impl OutputDirectory {
             self.check_not_edited(name, input.path, published)?;
         }
         Ok(true)
+    }
+
+    /// Fails if `input` may be a copy of the one that a job whose records are gone has replaced with `published`.
+    fn check_records_not_lost(
+        &self,
+        name: &OutputName,
+        input: Input,
+        published: &Metadata,
+    ) -> Result<()> {
+        let path = self.get_published_path(name);
+        if !(input.metadata.is_file() && published.is_file())
+            || find_metadata(&get_lost_records_path(self))?.is_none()
+            || get_change_time(input.metadata) > self.read_first_claim_time()?
+            || input.compute_hash()?
+                == (Input { path: &path, metadata: published, ..input }).compute_hash()?
+        {
+            return Ok(());
+        }
+        Err(OutputError::Unprotected(format!(
+            "the input {} is newer than {}, but may only be a copy of the one that a job has replaced, since the \
+             output directory has lost its .respare; touch the input again to use it, or else remove it",
+            input.path.display(),
+            path.display()
+        )))
     }
 
     /// Fails if `input` differs from `record` only in a time that a `touch` of all files may have set.

@@ -43,7 +43,9 @@ impl JobOptions {
         let mut paths = list_job_directories(&launch_directory)?;
         // Only its owner can publish a job's files.
         paths.retain(|path| !has_other_owner(path));
-        paths.iter().chain(&self.requested_output_directory).try_for_each(|path| {
+        paths.extend(self.requested_output_directory.clone());
+        respare_slurm::lifetime::wait_for_ending_jobs(&paths)?;
+        paths.iter().try_for_each(|path| {
             complete_last_publication(path).with_context(|| {
                 format!(
                     "cannot complete the publication that an earlier job has begun; to do without its files, remove {}",

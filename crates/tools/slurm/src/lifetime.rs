@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Context;
 use respare_agent::admin::{AdminRequest, send_request};
@@ -10,14 +10,18 @@ use respare_net::Secret;
 use respare_protocol::JobState;
 use respare_protocol::state::Member;
 use respare_publisher::OutputError;
+use respare_publisher::directory::is_absent;
+use respare_publisher::liveness::has_live_agents;
 use respare_types::JobId;
 use respare_types::event::{Outcome, Role};
 use respare_types::signal::JobSignal;
 
 use crate::SlurmStep;
-use crate::command::query_job;
+use crate::command::{query_job, run_slurm_command};
 use crate::shared_file::{get_slurm_directory, propose_value, read_value};
+use crate::site_config::SiteConfig;
 
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The default margin is a tenth of the time limit, and at most this.
 const MAX_DEFAULT_MARGIN: Duration = Duration::from_secs(30 * 60);
 /// An operator can shorten the time limit. 1,024 agents send two queries a second.
@@ -189,9 +193,47 @@ pub fn read_launch_owner(
     job_id.parse().ok().zip(restart_count.parse().ok())
 }
 
+/// Waits for the agents of the jobs in `directories` that Slurm is ending. It lists such a job as `COMPLETING`, and
+/// starts its successor, from SIGTERM on, while the job can still write and publish for `KillWait`.
+pub fn wait_for_ending_jobs(directories: &[PathBuf]) -> anyhow::Result<()> {
+    let Some(own_id) = crate::read_job_id() else { return Ok(()) };
+    let mut jobs = Vec::from_iter(directories.iter().filter_map(|directory| {
+        let Err(OutputError::UnfinishedJob { job_id, .. }) =
+            respare_publisher::check_output_directory(directory, true)
+        else {
+            return None;
+        };
+        let (owner, _) = read_owner(directory, job_id).filter(|&(owner, _)| owner != own_id)?;
+        Some((directory, job_id, owner))
+    }));
+    if jobs.is_empty() {
+        return Ok(());
+    }
+    let arguments = ["--noheader", "--states=COMPLETING", "--format=%A"];
+    let ending_ids = run_slurm_command("squeue", &arguments)?;
+    jobs.retain(|(.., owner)| ending_ids.lines().any(|line| line.trim() == owner.to_string()));
+    if jobs.is_empty() {
+        return Ok(());
+    }
+    let deadline = Instant::now() + SiteConfig::query_controller()?.get_kill_delay();
+    for (directory, job_id, owner) in jobs {
+        tracing::info!("waiting for the agents of job {job_id}, whose Slurm job {owner} is ending");
+        // A job that succeeds can remove its directory.
+        while Instant::now() < deadline
+            && has_live_agents(directory, job_id, EXIT_POLL_INTERVAL)
+                .or_else(|error| if is_absent(directory) { Ok(false) } else { Err(error) })?
+            && !respare_publisher::has_job_ended(directory, job_id)
+        {
+            std::thread::sleep(EXIT_POLL_INTERVAL);
+        }
+    }
+    Ok(())
+}
+
 /// Marks the job that holds the output directory as failed, if Slurm has ended it. The mark fences
 /// every publisher of that job, including nodes that joined from elsewhere.
 pub fn release_abandoned_output(output_directory: &Path, step: &SlurmStep) -> anyhow::Result<()> {
+    wait_for_ending_jobs(&[output_directory.into()])?;
     let Err(OutputError::UnfinishedJob { job_id, .. }) =
         respare_publisher::check_output_directory(output_directory, true)
     else {
