@@ -30,6 +30,19 @@ const MARKERS_DIRECTORY: &str = "held-directories";
 /// All calls of this worker wait for a search, which lasts this long if the directory has been removed.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The limits of a search for a renamed directory.
+#[derive(Clone, Copy)]
+struct SearchLimits {
+    deadline: Instant,
+    is_recursive: bool,
+}
+
+impl SearchLimits {
+    fn start_search() -> Self {
+        Self { deadline: Instant::now() + SEARCH_TIMEOUT, is_recursive: true }
+    }
+}
+
 #[derive(Clone)]
 struct HeldDirectory {
     name: OutputName,
@@ -77,8 +90,11 @@ impl HeldDirectories {
 
 /// Searches for the directory with `inode`, which was at `path`: where a rename of it or of an ancestor within the
 /// same parent has left it, and then, if `is_recursive`, below each ancestor on its file system.
-fn search_directory(path: &Path, inode: InodeId, is_recursive: bool) -> Option<PathBuf> {
-    let deadline = Instant::now() + SEARCH_TIMEOUT;
+fn search_directory(path: &Path, inode: InodeId, limits: SearchLimits) -> Option<PathBuf> {
+    let SearchLimits { deadline, is_recursive } = limits;
+    if Instant::now() >= deadline {
+        return None;
+    }
     let has_inode = |path: &Path| {
         let metadata = path.symlink_metadata().ok().filter(|it| it.ino() == inode.number);
         metadata.and_then(|metadata| InodeId::read(path, &metadata)) == Some(inode)
@@ -198,16 +214,16 @@ impl Workspace {
         &self,
         name: &OutputName,
         inode: InodeId,
-        is_recursive: bool,
+        limits: SearchLimits,
     ) -> Option<OutputName> {
         let path = self.directory.get_published_path(name);
-        self.find_kernel_path_name(&search_directory(&path, inode, is_recursive)?)
+        self.find_kernel_path_name(&search_directory(&path, inode, limits)?)
     }
 
-    /// Gives the handle `id` the name that its published directory has now.
-    fn follow_outside_rename(&mut self, id: DirectoryId) -> Result<()> {
+    /// Gives the handle `id` the name that its published directory has now. Returns `false` if a search has failed.
+    fn follow_outside_rename(&mut self, id: DirectoryId, mut limits: SearchLimits) -> Result<bool> {
         let held = self.held_directories.by_id.get(&id).filter(|held| !held.is_lost);
-        let Some(mut held) = held.cloned() else { return Ok(()) };
+        let Some(mut held) = held.cloned() else { return Ok(true) };
         self.complete_version(&held.name, &mut held.version)?;
         if let Some(inode) = held.version.inode
             && self.directory.find_published_inode(&held.name)? != Some(inode)
@@ -215,7 +231,8 @@ impl Workspace {
             let identity = self.find_job_identity(&held.name)?;
             let is_removed_by_job =
                 identity.map_or(held.has_job_identity, |it| it != held.version.identity);
-            match self.search_new_name(&held.name, inode, !is_removed_by_job) {
+            limits.is_recursive &= !is_removed_by_job;
+            match self.search_new_name(&held.name, inode, limits) {
                 Some(name) if name == held.name => {}
                 Some(name) => {
                     let old_name = held.has_changes.then_some(held.name);
@@ -224,11 +241,11 @@ impl Workspace {
                     held = HeldDirectory { is_renamed: true, ..self.describe_directory(&name)? };
                     held.version.inode = Some(inode);
                 }
-                None => held.is_lost = true,
+                None => return Ok(false),
             }
         }
         self.held_directories.by_id.insert(id, held);
-        Ok(())
+        Ok(true)
     }
 
     /// Call it before `call` is located.
@@ -243,9 +260,11 @@ impl Workspace {
             }
             let link = get_handle_link(self.journal_writer.process_id, path.base_descriptor);
             let Some(id) = find_directory_id(&link) else { continue };
-            self.follow_outside_rename(id)?;
-            let held = self.held_directories.by_id.entry(id);
-            held.and_modify(|held| held.has_changes |= is_change(call));
+            let is_found = self.follow_outside_rename(id, SearchLimits::start_search())?;
+            self.held_directories.by_id.entry(id).and_modify(|held| {
+                held.is_lost |= !is_found;
+                held.has_changes |= is_change(call);
+            });
         }
         Ok(())
     }
@@ -253,8 +272,17 @@ impl Workspace {
     /// Fails if a seal would publish changes under the old name of a held directory.
     pub fn check_held_directories(&mut self) -> Result<()> {
         let changed = self.held_directories.by_id.iter().filter(|(_, held)| held.has_changes);
-        for id in Vec::from_iter(changed.map(|(&id, _)| id)) {
-            self.follow_outside_rename(id)?;
+        let mut ids = Vec::from_iter(changed.map(|(&id, _)| id));
+        // All searches share one timeout, so the cheap ones come first. A later call repeats a failed one.
+        let limits = SearchLimits::start_search();
+        for is_recursive in [false, true] {
+            for id in std::mem::take(&mut ids) {
+                if self.held_directories.outdated_name.is_none()
+                    && !self.follow_outside_rename(id, SearchLimits { is_recursive, ..limits })?
+                {
+                    ids.push(id);
+                }
+            }
         }
         let Some(name) = &self.held_directories.outdated_name else { return Ok(()) };
         Err(OutputError::Outdated(format!(
@@ -324,7 +352,8 @@ impl Workspace {
             };
             let published_inode = self.directory.find_published_inode(&name)?;
             let inode = inode.filter(|_| inode != published_inode);
-            let new_name = inode.and_then(|inode| self.search_new_name(&name, inode, true));
+            let new_name = inode
+                .and_then(|inode| self.search_new_name(&name, inode, SearchLimits::start_search()));
             self.held_directories.restored_names.insert(name.clone(), new_name);
         }
         let new_name = self.held_directories.restored_names[&name].as_ref();
