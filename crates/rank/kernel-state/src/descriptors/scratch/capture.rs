@@ -9,6 +9,7 @@ use respare_image_abi::FileId;
 use rustix::fs::{OFlags, Stat};
 
 use super::content::Source;
+use super::foreign::read_lasting_id;
 use super::{Content, InodeKey, Placement, ScratchFile, sharing};
 use crate::descriptors::file::{FileVersion, SavedPath, is_linked, is_path_linked};
 use crate::descriptors::locks::{self, Lock};
@@ -117,6 +118,7 @@ impl<'a> ScratchTable<'a> {
                 has_lock: false,
                 is_kept: false,
                 is_unlisted: true,
+                lasting_id: None,
                 content: Content::Unneeded,
             };
             self.files.push(ListedFile {
@@ -237,6 +239,8 @@ impl<'a> ScratchTable<'a> {
             if matches!(listed.file.content, Content::Unneeded) {
                 listed.file.content = listed.read_content()?;
             }
+            let name = listed.file.names.first().filter(|_| listed.file.is_unlisted);
+            listed.file.lasting_id = name.and_then(|name| read_lasting_id(name.as_path()));
             Ok(listed.file)
         };
         self.files.into_iter().map(read_file).collect()

@@ -3,16 +3,18 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use respare_output_client::protocol::RESTORED_FILE_PREFIX;
-use rustix::fs::{FileType, FlockOperation, OFlags, flock};
+use rustix::fs::{AtFlags, CWD, FileType, FlockOperation, OFlags, StatxFlags, flock, statx};
 use rustix::process::{Flock, FlockType, fcntl_getlk};
 
 use super::content::read_bytes;
 use super::{ScratchFile, SparseBytes};
 use crate::descriptors::file::{FileVersion, SavedPath};
 use crate::descriptors::reopen_descriptor;
+use crate::ranks::{compute_hash, get_host_id};
 
 /// How long a restore waits for the killed ranks to release their locks, before it gives a file a new inode.
 const UNLOCK_TIMEOUT: Duration = Duration::from_millis(200);
@@ -44,8 +46,19 @@ fn renew_inode(name: &SavedPath) -> io::Result<()> {
     Ok(copy.persist(path).map(drop)?)
 }
 
+/// Identifies the inode at `path` among those of all hosts and times.
+pub(super) fn read_lasting_id(path: &Path) -> Option<u64> {
+    let mask = StatxFlags::INO | StatxFlags::BTIME;
+    let status = statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, mask).ok()?;
+    let birth_time = (status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+    Some(match status.stx_mask & StatxFlags::BTIME.bits() {
+        0 => compute_hash((status.stx_ino, get_host_id())),
+        _ => compute_hash((status.stx_ino, birth_time)),
+    })
+}
+
 impl ScratchFile {
-    /// Returns whether the file at `name` starts with `content`. An equal one gets the time of the cut, since each
+    /// Returns whether the file at `name` is the inode of the cut, or starts with `content`. An equal one gets the time of the cut, since each
     /// host's copy of an input has its own.
     fn adopt_foreign_file(&self, name: &SavedPath, content: &SparseBytes) -> io::Result<bool> {
         let file = match name.open_directly(OFlags::RDONLY | OFlags::NONBLOCK) {
@@ -56,6 +69,9 @@ impl ScratchFile {
             }
             result => result?,
         };
+        if self.lasting_id.is_some() && self.lasting_id == read_lasting_id(name.as_path()) {
+            return Ok(true);
+        }
         let (status, length) = (rustix::fs::fstat(&file)?, content.bytes.len());
         if !FileType::from_raw_mode(status.st_mode).is_file()
             || (status.st_size as usize) < length
@@ -69,7 +85,7 @@ impl ScratchFile {
     }
 
     /// Returns the handle for the holders of the file, which had `name` and `content` at the cut. If another process
-    /// has rewritten a file that they only read, they get a copy without a name.
+    /// has replaced a file that they only read, they get a copy without a name.
     pub(super) fn open_named(
         &self,
         name: &SavedPath,

@@ -70,6 +70,8 @@ pub struct ScratchFile {
     is_kept: bool,
     /// Whether the ranks that hold it have not changed any of its names.
     is_unlisted: bool,
+    /// The result of `read_lasting_id` for the first name of such a file.
+    lasting_id: Option<u64>,
     content: Content,
 }
 
