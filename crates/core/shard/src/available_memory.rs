@@ -18,16 +18,28 @@ const FILE_NAMES: [[&str; 4]; 2] = [
     ["memory.limit_in_bytes", "memory.usage_in_bytes", "total_", "cache "],
 ];
 
+/// Of this process's memory cgroup, and then of its ancestors.
+static DIRECTORIES: LazyLock<Vec<PathBuf>> = LazyLock::new(|| {
+    let tables =
+        Process::myself().and_then(|process| Ok((process.cgroups()?, process.mountinfo()?)));
+    tables.map_or(Vec::new(), |(cgroups, mounts)| list_cgroup_directories(&cgroups, &mounts))
+});
+
+/// Returns how many processes of this process's memory cgroup the OOM killer has ended, at any limit or
+/// for the host. Returns `None` in the root cgroup of version 2, and without a mounted cgroup.
+pub fn read_cgroup_kill_count() -> Option<u64> {
+    let paths = DIRECTORIES
+        .iter()
+        .flat_map(|directory| ["memory.events", "memory.oom_control"].map(|it| directory.join(it)));
+    let events = paths.flat_map(fs::read_to_string).next()?;
+    events.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())
+}
+
 /// Returns the smallest of the host's `MemAvailable` and the headroom of every enclosing cgroup.
 ///
 /// Anonymous pages stay on the kernel's lists of file pages after `MADV_FREE`, even once they are written
 /// again. So those lists count only up to the size of the page cache.
 pub fn read_available_memory_bytes() -> io::Result<u64> {
-    static DIRECTORIES: LazyLock<Vec<PathBuf>> = LazyLock::new(|| {
-        let tables =
-            Process::myself().and_then(|process| Ok((process.cgroups()?, process.mountinfo()?)));
-        tables.map_or(Vec::new(), |(cgroups, mounts)| list_cgroup_directories(&cgroups, &mounts))
-    });
     let host = Meminfo::current().map_err(io::Error::other)?;
     let host_bytes =
         host.mem_available.ok_or_else(|| io::Error::other("/proc/meminfo lacks MemAvailable"))?;

@@ -14,7 +14,8 @@ mod shard;
 mod store;
 
 pub use available_memory::{
-    read_available_memory_bytes, read_max_buffer_bytes, read_max_mapped_bytes,
+    read_available_memory_bytes, read_cgroup_kill_count, read_max_buffer_bytes,
+    read_max_mapped_bytes,
 };
 pub use background::{
     drop_in_background, run_in_background, run_on_new_thread, start_background_dispatcher,

@@ -58,6 +58,7 @@ impl<'a> Components<'a> {
             thread_count: config.resources.transfer_thread_count,
             sliced_thread_count: config.resources.sliced_thread_count,
             clock: clock.clone(),
+            failure_timeout: config.job.failure_timeout,
             socket_buffer_bytes: config.resources.socket_buffer_bytes,
             max_encoding_rate: config.max_encoding_rate,
         };

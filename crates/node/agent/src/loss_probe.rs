@@ -1,26 +1,28 @@
 //! Finds the interfaces of this host that lose packets although they are up. MPI may use any of them.
 //!
-//! This node and a few peers exchange large datagrams on each subnet that they share, apart from that
+//! This node and a few peers exchange large datagrams, and open TCP connections, on each subnet that they share, apart from that
 //! of the agents. An interface counts only if that subnet works between two of the peers, so a
 //! firewall or a network that leads nowhere blames no node.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, select_ok, try_join_all};
 use respare_net::frame::{read_frame, write_frame};
 use respare_net::{Dialer, Service};
 use respare_types::Peer;
 use serde::{Deserialize, Serialize};
-use tokio::net::{TcpStream, UdpSocket};
+use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 use tokio::time::{Instant, sleep_until, timeout};
 
 /// More than a jumbo frame, so that a wrong MTU shows too.
 const DATAGRAM_BYTES: usize = 9216;
 /// In each direction of each link.
 const DATAGRAM_COUNT: u32 = 16;
+/// The kernel repeats a lost SYN only after a second.
+const CONNECTION_ATTEMPT_COUNT: u32 = 8;
 
 /// One address of a host.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,10 +30,19 @@ struct Endpoint {
     interface_name: String,
     subnet: IpAddr,
     address: SocketAddr,
+    listener_address: SocketAddr,
 }
 
 /// The datagrams that have arrived, by source and destination.
 type ArrivalCounts = BTreeMap<(IpAddr, SocketAddr), u32>;
+
+#[derive(Serialize, Deserialize)]
+struct ConnectionAttempt {
+    subnet: IpAddr,
+    /// A key of `ArrivalCounts`.
+    link: (IpAddr, SocketAddr),
+    has_succeeded: bool,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Finding {
@@ -44,7 +55,8 @@ pub(crate) enum Finding {
 
 struct ProbeSockets {
     endpoints: Vec<Endpoint>,
-    sockets: Vec<UdpSocket>,
+    /// The kernel completes the handshakes, so no listener accepts.
+    sockets: Vec<(UdpSocket, TcpListener)>,
 }
 
 impl ProbeSockets {
@@ -55,7 +67,10 @@ impl ProbeSockets {
             socket.set_nonblocking(true).ok()?;
             let subnet = crate::ports::get_subnet(&interface);
             let (interface_name, address) = (interface.name, socket.local_addr().ok()?);
-            Some((Endpoint { interface_name, subnet, address }, UdpSocket::from_std(socket).ok()?))
+            let listener = TcpListener::bind((address.ip(), 0)).ok()?;
+            let listener_address = listener.local_addr().ok()?;
+            let endpoint = Endpoint { interface_name, subnet, address, listener_address };
+            Some((endpoint, (UdpSocket::from_std(socket).ok()?, listener)))
         };
         let interfaces = crate::ports::list_active_interfaces()?;
         let interfaces =
@@ -68,29 +83,68 @@ impl ProbeSockets {
         tokio::task::spawn_blocking(move || Self::bind_interfaces(agent_ip)).await?
     }
 
+    async fn probe_links(
+        &self,
+        hosts: &[Vec<Endpoint>],
+        duration: Duration,
+    ) -> (ArrivalCounts, Vec<ConnectionAttempt>) {
+        let mut attempts = Vec::new();
+        for own in &self.endpoints {
+            attempts
+                .extend(list_neighbors(hosts, own).map(|it| attempt_connection(own, it, duration)));
+        }
+        tokio::join!(self.exchange_datagrams(hosts, duration), join_all(attempts))
+    }
+
     /// Sends in the first half of `duration`, and receives until its end.
     async fn exchange_datagrams(
         &self,
         hosts: &[Vec<Endpoint>],
         duration: Duration,
     ) -> ArrivalCounts {
-        let exchanges = self.endpoints.iter().zip(&self.sockets).map(|(own, socket)| async move {
-            let links =
-                list_neighbors(hosts, own).map(|other| ((other.address.ip(), own.address), 0));
-            let mut counts = ArrivalCounts::from_iter(links);
-            let sending = join_all(Vec::from_iter(
-                list_neighbors(hosts, own)
-                    .map(|other| send_datagrams(own.address.ip(), other.address, duration / 2)),
-            ));
-            let receiving = async {
-                while let Ok((_, source)) = socket.recv_from(&mut [0]).await {
-                    counts.entry((source.ip(), own.address)).and_modify(|count| *count += 1);
-                }
-            };
-            let _ = timeout(duration, async { tokio::join!(sending, receiving) }).await;
-            counts
-        });
+        let exchanges =
+            self.endpoints.iter().zip(&self.sockets).map(|(own, (socket, _))| async move {
+                let links =
+                    list_neighbors(hosts, own).map(|other| ((other.address.ip(), own.address), 0));
+                let mut counts = ArrivalCounts::from_iter(links);
+                let sending =
+                    join_all(Vec::from_iter(list_neighbors(hosts, own).map(|other| {
+                        send_datagrams(own.address.ip(), other.address, duration / 2)
+                    })));
+                let receiving = async {
+                    while let Ok((_, source)) = socket.recv_from(&mut [0]).await {
+                        counts.entry((source.ip(), own.address)).and_modify(|count| *count += 1);
+                    }
+                };
+                let _ = timeout(duration, async { tokio::join!(sending, receiving) }).await;
+                counts
+            });
         join_all(Vec::from_iter(exchanges)).await.into_iter().flatten().collect()
+    }
+}
+
+async fn attempt_connection(
+    own: &Endpoint,
+    other: &Endpoint,
+    duration: Duration,
+) -> ConnectionAttempt {
+    let connect = |index| async move {
+        tokio::time::sleep(duration / 2 * index / CONNECTION_ATTEMPT_COUNT).await;
+        let socket = if own.address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.bind((own.address.ip(), 0).into())?;
+        timeout(duration / 2, socket.connect(other.listener_address)).await?
+    };
+    let attempts = (0..CONNECTION_ATTEMPT_COUNT).map(|index| Box::pin(connect(index)));
+    let has_succeeded = select_ok(Vec::from_iter(attempts)).await.is_ok();
+    ConnectionAttempt { subnet: own.subnet, link: (own.address.ip(), other.address), has_succeeded }
+}
+
+/// A link that refuses TCP counts as silent, unless a firewall does that to the probes of its whole subnet.
+fn discard_refusing_links(counts: &mut ArrivalCounts, attempts: &[ConnectionAttempt]) {
+    for failure in attempts.iter().filter(|attempt| !attempt.has_succeeded) {
+        if attempts.iter().any(|other| other.has_succeeded && other.subnet == failure.subnet) {
+            counts.remove(&failure.link);
+        }
     }
 }
 
@@ -178,10 +232,13 @@ pub(crate) async fn assess_interfaces(
     for stream in &mut streams {
         write_frame(stream, &(&hosts, duration)).await?;
     }
-    let mut counts = sockets.exchange_datagrams(&hosts, duration).await;
+    let (mut counts, mut attempts) = sockets.probe_links(&hosts, duration).await;
     for stream in &mut streams {
-        counts.append(&mut read_frame(stream).await?);
+        let (mut peer_counts, mut peer_attempts) = read_frame(stream).await?;
+        counts.append(&mut peer_counts);
+        attempts.append(&mut peer_attempts);
     }
+    discard_refusing_links(&mut counts, &attempts);
     let endpoints = sockets.endpoints.into_iter();
     let findings = endpoints.filter_map(|endpoint| {
         let finding = assess_endpoint(&hosts, &counts, &endpoint)?;
@@ -196,7 +253,7 @@ pub(crate) async fn serve_loss_probe(stream: std::net::TcpStream) -> io::Result<
     let sockets = ProbeSockets::open_sockets(stream.local_addr()?.ip().to_canonical()).await?;
     write_frame(&mut stream, &sockets.endpoints).await?;
     let (hosts, duration): (Vec<_>, _) = read_frame(&mut stream).await?;
-    write_frame(&mut stream, &sockets.exchange_datagrams(&hosts, duration).await).await
+    write_frame(&mut stream, &sockets.probe_links(&hosts, duration).await).await
 }
 
 #[cfg(test)]
@@ -210,6 +267,7 @@ mod tests {
             interface_name: "ib0".into(),
             subnet: get_address(0).ip(),
             address: get_address(host),
+            listener_address: get_address(host),
         };
         let hosts = Vec::from_iter((1..=5).map(|host| vec![create_endpoint(host)]));
         let mut counts = ArrivalCounts::new();
@@ -238,6 +296,19 @@ mod tests {
             list_hosts(Finding::Working, |source, destination| (source, destination) == (2, 4)),
             [1, 3, 5]
         );
+    }
+
+    #[test]
+    fn refused_connection_counts_only_on_a_subnet_that_carries_tcp() {
+        let get_link = |host| ([10, 0, 0, host].into(), SocketAddr::from(([10, 0, 0, 9], 1)));
+        for (has_tcp, expected_count) in [(false, 2), (true, 1)] {
+            let attempts = [(1, false), (2, has_tcp)].map(|(host, has_succeeded)| {
+                ConnectionAttempt { subnet: get_link(0).0, link: get_link(host), has_succeeded }
+            });
+            let mut counts = [1, 2].map(|host| (get_link(host), DATAGRAM_COUNT)).into();
+            discard_refusing_links(&mut counts, &attempts);
+            assert_eq!(counts.len(), expected_count);
+        }
     }
 
     #[test]

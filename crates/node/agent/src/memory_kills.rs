@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use respare_shard::read_cgroup_kill_count;
 use respare_supervisor::may_be_kill;
 use respare_types::Generation;
 use respare_types::ranks::{MemoryShortage, RankEvent, RankFailureKind};
@@ -13,16 +14,18 @@ use respare_types::ranks::{MemoryShortage, RankEvent, RankFailureKind};
 const MAX_KILL_COUNT: u32 = 3;
 
 pub(crate) struct MemoryKillMonitor {
-    /// The host's count of OOM kills at the start of the current generation, until that has failed.
+    /// The count of OOM kills at the start of the current generation, until that has failed.
     start_count: Option<(Generation, u64)>,
     kill_count: u32,
     has_memory_kill: Arc<AtomicBool>,
 }
 
-/// The count includes the kills at the limit of any cgroup.
-fn read_host_kill_count() -> Option<u64> {
-    let statistics = std::fs::read_to_string("/proc/vmstat").ok()?;
-    statistics.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())
+/// The ranks inherit the agent's cgroup. Without one, only the host counts, also the kills in other cgroups.
+fn read_kill_count() -> Option<u64> {
+    read_cgroup_kill_count().or_else(|| {
+        let statistics = std::fs::read_to_string("/proc/vmstat").ok()?;
+        statistics.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())
+    })
 }
 
 impl MemoryKillMonitor {
@@ -37,12 +40,12 @@ impl MemoryKillMonitor {
             RankEvent::RankStarted { generation, .. }
                 if self.start_count.is_none_or(|(started, _)| started < generation) =>
             {
-                self.start_count = read_host_kill_count().map(|count| (generation, count));
+                self.start_count = read_kill_count().map(|count| (generation, count));
             }
             RankEvent::SnapshotCommitted { .. } => self.kill_count = 0,
             RankEvent::RankFailed { ref mut failure, .. } if may_be_kill(failure) => {
                 let (_, start_count) = self.start_count.take()?;
-                if read_host_kill_count()? > start_count {
+                if read_kill_count()? > start_count {
                     failure.kind = RankFailureKind::OutOfMemory;
                     // Only a crash waits for the status of its wrapper.
                     failure.ending.iter_mut().for_each(|ending| ending.is_status_pending = false);

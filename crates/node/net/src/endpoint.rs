@@ -66,7 +66,8 @@ impl Dialer {
         Ok(self.open_connection(peer.address, Some(peer.incarnation), service).await?.0)
     }
 
-    /// Like [`Self::connect`], but retries for `RETRY_TIMEOUT` unless the peer is known to be gone.
+    /// Like [`Self::connect`], but retries for `RETRY_TIMEOUT` unless an authenticated reply shows that `peer`
+    /// is gone. A faulty link can cause every other error, and the link probes find it only while the caller waits.
     pub async fn connect_with_retries(
         &self,
         peer: Peer,
@@ -75,7 +76,10 @@ impl Dialer {
         let deadline = tokio::time::Instant::now() + RETRY_TIMEOUT;
         loop {
             match self.connect(peer, service).await {
-                Err(error) if !error.is_peer_gone() && tokio::time::Instant::now() < deadline => {
+                Err(error @ (ConnectError::WrongJob | ConnectError::WrongIncarnation)) => {
+                    return Err(error);
+                }
+                Err(_) if tokio::time::Instant::now() < deadline => {
                     tokio::time::sleep(CONNECT_RETRY_DELAY).await;
                 }
                 result => return result,

@@ -6,6 +6,7 @@ mod endpoint;
 pub mod exchange;
 pub mod frame;
 mod handshake;
+mod keepalive;
 pub mod runtime;
 
 use respare_types::{Generation, Peer, Rank};
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use endpoint::{Dialer, Endpoint, bind_listener};
 pub use handshake::{ConnectError, PROTOCOL_VERSION, Secret};
+pub use keepalive::enable_keepalive;
 
 /// The component that a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

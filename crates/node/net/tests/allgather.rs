@@ -110,6 +110,14 @@ async fn worker_of_another_generation_is_refused() {
 }
 
 #[tokio::test]
+async fn discarded_error_of_an_allgather_is_reported() {
+    let (exchanges, _servers) = start_workers(&[1, 0]);
+    let _ = exchanges[1].allgather("key", vec![]).await;
+    let failure = timeout(Duration::from_secs(60), exchanges[1].wait_for_failure()).await;
+    assert_eq!(failure.unwrap().worker_index, 0);
+}
+
+#[tokio::test]
 async fn one_contribution_can_exceed_the_frame_limit() {
     let (exchanges, _servers) = start_workers(&[0, 0]);
     let data = [vec![1], b"0123456".repeat(respare_net::frame::MAX_FRAME_BYTES / 6)];

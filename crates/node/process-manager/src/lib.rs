@@ -24,7 +24,7 @@ pub use applications::{
 pub use cleanup::remove_orphaned_segments;
 pub use context::{ManagerFailure, SECONDARY_FAILURE_DELAY};
 pub use detection::{MpiKind, MpiSettings, SelectionError, list_libraries};
-pub use fence::count_tcp_bytes;
+pub use fence::{count_tcp_bytes, list_remote_connections};
 pub use launcher::contact::ContactCheck;
 pub use launcher::proxy::run_launcher_proxy;
 pub use manager::{ProcessManager, ProcessManagerConfig};

@@ -120,6 +120,7 @@ impl Worker {
         if let Some(previous) = previous {
             worker.inherit_ranks(previous);
         }
+        worker.watch_exchange();
         if worker.resumes_images() {
             worker.exchange_launches();
         } else if worker.plan.resume.is_some() {
@@ -169,6 +170,17 @@ impl Worker {
                 self.replaced_processes.push(process);
             }
         }
+    }
+
+    /// Only a new generation repairs a failed connection between workers. `Interrupted` takes precedence over
+    /// the failures that result from it, so none of them counts against the program.
+    fn watch_exchange(&mut self) {
+        let (exchange, rank) = (self.exchange.clone(), self.ranks[0].rank);
+        self.spawn_task(async move {
+            let description = format!("is interrupted: {}", exchange.wait_for_failure().await);
+            let kind = RankFailureKind::Interrupted;
+            TaskResult::Failed(RankFailure { ending: None, rank, kind, description })
+        });
     }
 
     fn start_process_manager(&mut self) {
@@ -546,14 +558,10 @@ impl Worker {
     }
 
     pub fn emit_failure(&self, failure: RankFailure) {
-        let mut failure = self.trees.convert_failure(failure);
+        let failure = self.trees.convert_failure(failure);
         for worker_index in self.exchange.take_damaging_workers() {
             let sender = self.plan.workers[worker_index as usize].incarnation;
             self.context.emit_event(RankEvent::FrameDamaged { sender });
-            // The link has failed the allgather, so it counts against that and not against the program.
-            if failure.kind == RankFailureKind::Crashed && failure.ending.is_none() {
-                failure.kind = RankFailureKind::Interrupted;
-            }
         }
         self.context
             .emit_event(RankEvent::RankFailed { generation: self.plan.generation, failure });

@@ -9,10 +9,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use respare_net::{Dialer, Service};
+use respare_net::{Dialer, Service, enable_keepalive};
 use respare_types::Peer;
 use respare_types::transfer::Participant;
-use socket2::{SockRef, TcpKeepalive};
+use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
@@ -24,8 +24,6 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// About 10 s. A dead peer is replaced sooner, so the cause is probably local.
 const RETRY_COUNT_FOR_WARNING: u64 = 45;
-/// Releases an idle connection whose peer's host has gone.
-const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(120));
 /// DSCP CS1, which switches commonly map to their lowest-priority queue.
 const BULK_TRAFFIC_CLASS: u32 = 0x20;
 /// `TC_PRIO_BULK`, the lowest band of the kernel's priority queueing disciplines.
@@ -35,6 +33,7 @@ type Claim = oneshot::Sender<(std::net::TcpStream, Introduction)>;
 
 pub struct Connections {
     dialer: Dialer,
+    failure_timeout: Duration,
     /// The runtime that watches idle incoming connections.
     runtime: Handle,
     state: Mutex<State>,
@@ -50,9 +49,10 @@ struct State {
 }
 
 impl Connections {
-    pub fn new(dialer: Dialer, runtime: Handle) -> Arc<Self> {
+    pub fn new(dialer: Dialer, failure_timeout: Duration, runtime: Handle) -> Arc<Self> {
         Arc::new(Self {
             dialer,
+            failure_timeout,
             runtime,
             state: Mutex::default(),
             claim_added: Notify::new(),
@@ -160,7 +160,8 @@ impl Connections {
     }
 
     async fn deliver_incoming(&self, peer: Peer, socket: std::net::TcpStream) -> io::Result<()> {
-        SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+        // This also releases an idle connection whose peer's host has gone.
+        enable_keepalive(&socket, self.failure_timeout)?;
         let mut socket = TcpStream::from_std(socket)?;
         let Opening { key, introduction } = Opening::read(&mut socket).await?;
         let mut next_byte = [0];

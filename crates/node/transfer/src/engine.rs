@@ -37,6 +37,8 @@ pub struct TransferConfig {
     /// The same for an encoding in slices, which costs least with a thread for each CPU.
     pub sliced_thread_count: usize,
     pub clock: JobClock,
+    /// Determines the keepalive interval of idle connections.
+    pub failure_timeout: Duration,
     /// The most that all lanes together ask for as socket buffers, in each direction. The kernel
     /// drops packets once the sockets of a host exceed `net.ipv4.tcp_mem`.
     pub socket_buffer_bytes: usize,
@@ -51,6 +53,7 @@ impl Default for TransferConfig {
             thread_count: 1,
             sliced_thread_count: 1,
             clock: JobClock::default(),
+            failure_timeout: Duration::MAX,
             socket_buffer_bytes: usize::MAX,
             max_encoding_rate: None,
         }
@@ -76,7 +79,7 @@ impl TransferEngine {
         let threads = (0..thread_count).map(|_| RuntimeThread::spawn());
         let threads = threads.collect::<io::Result<Vec<_>>>()?;
         let runtimes: Vec<_> = threads.iter().map(|thread| thread.runtime.clone()).collect();
-        let connections = Connections::new(dialer, runtimes[0].clone());
+        let connections = Connections::new(dialer, config.failure_timeout, runtimes[0].clone());
         let (commands, receiver) = mpsc::unbounded_channel();
         let resources = Resources {
             config,

@@ -43,19 +43,21 @@ pub fn report_mpich_statuses<T>(statuses: &mut [MpichStatus], call: impl FnOnce(
 }
 
 /// Runs `call`, a call of MPI. From the first checkpoint call on, it counts as a wait, and its end as
-/// progress. `call` fails with an MPI error code.
+/// progress, unless it returns `false` for a poll without a result. `call` fails with an MPI error code.
 #[inline]
 pub fn report_mpi_call(
     is_open_mpi: bool,
-    call: impl FnOnce() -> Result<(), i32>,
+    call: impl FnOnce() -> Result<bool, i32>,
 ) -> Result<(), i32> {
-    let Some(control) = find_observing_control() else { return call() };
+    let Some(control) = find_observing_control() else { return call().map(drop) };
     control.lease.wait_until_valid();
     control.abort_state.set_open_mpi(is_open_mpi);
     control.set_waiting(true);
     let result = call().inspect_err(|&code| control.abort_state.record_returned_error(code));
     control.abort_state.statuses.clear();
     control.set_waiting(false);
-    control.record_progress();
-    result
+    if result != Ok(false) {
+        control.record_progress();
+    }
+    result.map(drop)
 }

@@ -23,6 +23,8 @@ pub(super) const MAX_CRASH_COUNT: u32 = 4;
 pub(super) const MAX_INTERRUPTION_COUNT: u32 = 256;
 /// The failure timeouts for which a crash that ends the job waits for the exit of the rank's wrapper.
 const WRAPPER_EXIT_FACTOR: u32 = 5;
+/// The failure timeouts for which the second crash without a newly saved step waits for the port probes.
+const PORT_PROBE_FACTOR: u32 = 2;
 /// The most doublings of a deadline.
 const MAX_DEADLINE_COUNT: u32 = 16;
 /// The transfer rate that deadlines assume, in bytes per second.
@@ -75,6 +77,11 @@ pub(super) fn get_rollback_budget(state: &JobState, kind: RankFailureKind) -> Op
         | RankFailureKind::NotResumed => (state.counters.crash_count, MAX_CRASH_COUNT),
         RankFailureKind::Errored => return None,
     })
+}
+
+fn has_several_worker_hosts(state: &JobState) -> bool {
+    let mut addresses = state.get_workers().map(|worker| state.members[&worker].peer.address.ip());
+    addresses.next().is_some_and(|first| addresses.any(|other| other != first))
 }
 
 impl Coordinator {
@@ -255,6 +262,15 @@ impl Coordinator {
             // The other nodes may be about to notice the loss of their ports too.
             let elapsed = self.recovery_timers.lost_port.get_elapsed(generation, now);
             return (elapsed >= state.config.failure_timeout / 2).then_some(fence);
+        }
+        // The rank that crashes can be the healthy peer of a faulty port. Workers probe theirs after a crash.
+        if state.counters.crash_count == 1
+            && failure.is_process_crash()
+            && has_several_worker_hosts(state)
+            && self.recovery_timers.rank_failure.get_elapsed(generation, now)
+                < PORT_PROBE_FACTOR * state.config.failure_timeout
+        {
+            return None;
         }
         if let Some(fence) = self.replace_failing_worker(state, &failure) {
             return Some(fence);

@@ -12,6 +12,10 @@ use tokio::task::JoinSet;
 
 use super::ExchangeError;
 
+/// The network can drop one connection while new ones work, which no probe shows. This many failure timeouts
+/// exceed the outages that the ranks' own connections survive.
+const LINK_TIMEOUT_FACTOR: u32 = 15;
+
 /// The bound on messages that no call has taken. Those of cancelled calls are never taken, so the
 /// oldest is dropped beyond this count.
 const MAX_PENDING_MESSAGE_COUNT: usize = 256;
@@ -36,8 +40,11 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    /// The link fails once sent data stays unacknowledged for `timeout`.
-    pub fn new(worker_index: u32, stream: TcpStream, timeout: Duration) -> Self {
+    /// The link fails once sent data or keepalive probes stay unacknowledged for `LINK_TIMEOUT_FACTOR` failure timeouts.
+    pub fn new(worker_index: u32, stream: TcpStream, failure_timeout: Duration) -> Self {
+        crate::enable_keepalive(&stream, failure_timeout)
+            .unwrap_or_else(|error| tracing::warn!("cannot enable TCP keepalive: {error}"));
+        let timeout = failure_timeout.saturating_mul(LINK_TIMEOUT_FACTOR);
         let milliseconds = timeout.as_millis().min(i32::MAX as u128) as u32;
         rustix::net::sockopt::set_tcp_user_timeout(&stream, milliseconds)
             .unwrap_or_else(|error| tracing::warn!("cannot set TCP_USER_TIMEOUT: {error}"));

@@ -32,10 +32,6 @@ pub struct Traffic {
     pub byte_count: u64,
 }
 
-/// The network can drop one connection while new ones work, which no probe shows. This many failure timeouts
-/// exceed the outages that the ranks' own connections survive.
-const LINK_TIMEOUT_FACTOR: u32 = 15;
-
 /// The connection to a neighbor in the tree has failed. Only a new generation repairs it.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("the connection to worker {worker_index} failed: {reason}")]
@@ -53,7 +49,9 @@ struct Tree {
     generation: Generation,
     worker_index: u32,
     workers: Vec<Peer>,
-    link_timeout: Duration,
+    failure_timeout: Duration,
+    /// The first error of an allgather.
+    failure: SetOnce<ExchangeError>,
     parent: OnceCell<Link>,
     children: Vec<SetOnce<Link>>,
     traffic: Mutex<Traffic>,
@@ -92,7 +90,8 @@ impl Exchange {
             generation,
             worker_index,
             workers,
-            link_timeout: failure_timeout.saturating_mul(LINK_TIMEOUT_FACTOR),
+            failure_timeout,
+            failure: SetOnce::new(),
             parent,
             children,
             traffic,
@@ -127,6 +126,11 @@ impl Exchange {
         links.filter_map(Link::take_damaging_worker).collect()
     }
 
+    /// Returns the first error of any allgather on this worker, whatever its caller does with it.
+    pub async fn wait_for_failure(&self) -> ExchangeError {
+        self.0.failure.wait().await.clone()
+    }
+
     /// Takes a `Service::Worker` connection, within a tokio runtime. A connection is dropped
     /// unless it is the first one from a child in this generation.
     pub fn accept(&self, accepted: Accepted) {
@@ -139,7 +143,7 @@ impl Exchange {
             && let Ok(stream) = TcpStream::from_std(accepted.stream)
         {
             let child = &tree.children[(source_worker_index - child_indexes.start) as usize];
-            let _ = child.set(Link::new(source_worker_index, stream, tree.link_timeout));
+            let _ = child.set(Link::new(source_worker_index, stream, tree.failure_timeout));
         }
     }
 
@@ -179,6 +183,15 @@ impl Exchange {
     }
 
     async fn exchange_contributions(
+        &self,
+        key: &str,
+        contributions: Contributions,
+    ) -> Result<Vec<Bytes>, ExchangeError> {
+        let result = self.traverse_tree(key, contributions).await;
+        result.inspect_err(|error| _ = self.0.failure.set(error.clone()))
+    }
+
+    async fn traverse_tree(
         &self,
         key: &str,
         mut contributions: Contributions,
@@ -233,7 +246,7 @@ impl Tree {
         let service =
             Service::Worker { generation: self.generation, source_worker_index: self.worker_index };
         match self.dialer.connect_with_retries(self.workers[worker_index as usize], service).await {
-            Ok(stream) => Ok(Link::new(worker_index, stream, self.link_timeout)),
+            Ok(stream) => Ok(Link::new(worker_index, stream, self.failure_timeout)),
             Err(error) => Err(ExchangeError { worker_index, reason: error.to_string() }),
         }
     }

@@ -12,7 +12,7 @@ mod filter;
 mod preloaded_filter;
 mod processes;
 
-pub use processes::count_tcp_bytes;
+pub use processes::{count_tcp_bytes, list_remote_connections};
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, DirEntry};

@@ -123,6 +123,19 @@ pub fn count_tcp_bytes(pid: Pid) -> u64 {
     byte_count
 }
 
+/// Returns the local and the remote address of each established TCP connection from `pid` to another host.
+/// It omits those that it cannot inspect.
+pub fn list_remote_connections(pid: Pid) -> Vec<(SocketAddr, SocketAddr)> {
+    let mut connections = Vec::new();
+    let _ = visit_tcp_sockets(pid, |socket| {
+        let [local, remote] =
+            [socket.local_addr(), socket.peer_addr()].map(|it| it.ok()?.as_socket());
+        connections.extend(local.zip(remote).filter(|(local, remote)| local.ip() != remote.ip()));
+        Ok(())
+    });
+    connections
+}
+
 /// Returns the descriptor and the inode of each socket of `pid`, or none if it has exited.
 fn list_sockets(pid: Pid) -> impl Iterator<Item = (i32, u64)> {
     let descriptors = open_process(pid).and_then(|process| process.fd().ok());

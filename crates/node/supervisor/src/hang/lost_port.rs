@@ -1,4 +1,5 @@
-//! Rolls back a job whose ranks all stay without progress after the return of a lost port.
+//! Rolls back a job whose ranks all stay without progress after the return of a lost port, or after the
+//! reset of a connection.
 //!
 //! MPI can lose a message in such an outage without an error. Ranks that then poll for it look like ranks
 //! that work, so no other detector reports them. A saved epoch, or lasting progress, ends the suspicion.
@@ -7,15 +8,16 @@
 //! whether its ranks have stalled ever since, and whether it suspects its port.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use respare_types::ranks::{RankFailure, RankFailureKind};
 
+use super::connections::ConnectionMonitor;
 use crate::event_loop::TaskResult;
 use crate::generation::Worker;
-use crate::rank::Stage;
+use crate::rank::{RankProcess, Stage};
 
 /// The ranks may pause for this many times their longest pause so far.
 const PAUSE_FACTOR: u32 = 4;
@@ -32,6 +34,7 @@ struct Answer {
 pub(super) struct LostPortMonitor {
     /// The time since the port's return, until the suspicion ends.
     suspect_time: Option<Duration>,
+    connections: ConnectionMonitor,
     activity_count: u64,
     pause: Duration,
     longest_pause: Duration,
@@ -42,23 +45,24 @@ pub(super) struct LostPortMonitor {
     round: u32,
     /// The task of a round holds a clone.
     answer: Arc<Answer>,
-    /// A step that is only long must not be rolled back again, however often the port fails.
-    has_rolled_back: Arc<AtomicBool>,
+    /// Since the last commit. Each one after the first doubles the timeout, so that a step that is only long
+    /// completes however often the port fails.
+    rollback_count: Arc<AtomicU32>,
 }
 
 impl LostPortMonitor {
     pub fn create_successor(&self) -> Self {
-        let has_rolled_back = Arc::clone(&self.has_rolled_back);
-        Self { longest_pause: self.longest_pause, has_rolled_back, ..Self::default() }
+        let rollback_count = Arc::clone(&self.rollback_count);
+        Self { longest_pause: self.longest_pause, rollback_count, ..Self::default() }
     }
 
     pub fn record_commit(&mut self) {
         self.suspect_time = None;
-        self.has_rolled_back.store(false, Relaxed);
+        self.rollback_count.store(0, Relaxed);
     }
 
     fn record_return(&mut self) {
-        self.suspect_time = (!self.has_rolled_back.load(Relaxed)).then_some(Duration::ZERO);
+        self.suspect_time = Some(Duration::ZERO);
     }
 
     /// Returns whether this worker joins a round. `may_wait` is false if a rank is known to compute.
@@ -84,7 +88,8 @@ impl LostPortMonitor {
             (self.stall_time, self.next_round_time) = Default::default();
             self.answer.has_ended_stall.store(true, Relaxed);
         }
-        let stall_timeout = timeout.max(PAUSE_FACTOR * self.longest_pause);
+        let factor = 2_u32.saturating_pow(self.rollback_count.load(Relaxed).saturating_sub(1));
+        let stall_timeout = timeout.saturating_mul(factor).max(PAUSE_FACTOR * self.longest_pause);
         let joins_round = Arc::strong_count(&self.answer) == 1
             && self.stall_time >= timeout.max(self.next_round_time);
         if joins_round {
@@ -116,14 +121,20 @@ impl Worker {
                 && (!rank.uses_images || rank.activity.has_waited_in_mpi)
         });
         let timeout = self.get_hang_timeout();
-        if self.hang.lost_port.record_tick(activity_count, may_wait, elapsed, timeout) {
+        let pids = self.ranks.iter().flat_map(|rank| &rank.process).map(RankProcess::get_rank_pid);
+        let monitor = &mut self.hang.lost_port;
+        let is_stalled = monitor.stall_time >= timeout / ROUNDS_PER_TIMEOUT;
+        if monitor.connections.detect_reset(elapsed, is_stalled, pids) {
+            monitor.record_return();
+        }
+        if monitor.record_tick(activity_count, may_wait, elapsed, timeout) {
             self.join_stall_round();
         }
     }
 
     fn join_stall_round(&mut self) {
-        let LostPortMonitor { round, ref answer, ref has_rolled_back, .. } = self.hang.lost_port;
-        let (answer, has_rolled_back) = (Arc::clone(answer), Arc::clone(has_rolled_back));
+        let LostPortMonitor { round, ref answer, ref rollback_count, .. } = self.hang.lost_port;
+        let (answer, rollback_count) = (Arc::clone(answer), Arc::clone(rollback_count));
         let (exchange, rank) = (self.exchange.clone(), self.ranks[0].rank);
         self.spawn_task(async move {
             let exchange_answers = async {
@@ -137,11 +148,12 @@ impl Worker {
             if is_set(0) || !is_set(1) {
                 return TaskResult::Finished;
             }
-            has_rolled_back.store(true, Relaxed);
+            rollback_count.fetch_add(1, Relaxed);
             TaskResult::Failed(RankFailure {
                 rank,
                 kind: RankFailureKind::Interrupted,
-                description: "has made no progress since an outage of a network port".into(),
+                description: "has made no progress since an outage of a network port or connection"
+                    .into(),
                 ending: None,
             })
         });
@@ -163,15 +175,16 @@ mod tests {
     }
 
     #[test]
-    fn each_rollback_needs_a_returned_port_and_a_saved_epoch_since_the_last_one() {
+    fn each_rollback_needs_a_returned_port_and_the_timeout_doubles_until_a_saved_epoch() {
         let mut monitor = LostPortMonitor::default();
         assert_eq!(count_ticks(&mut monitor), None);
-        monitor.record_return();
-        assert_eq!(count_ticks(&mut monitor), Some(10));
-        monitor.has_rolled_back.store(true, Relaxed);
-        let mut monitor = monitor.create_successor();
-        monitor.record_return();
-        assert_eq!(count_ticks(&mut monitor), None);
+        for expected_count in [10, 10, 20, 40, 80] {
+            monitor.record_return();
+            assert_eq!(count_ticks(&mut monitor), Some(expected_count));
+            monitor.rollback_count.fetch_add(1, Relaxed);
+            monitor = monitor.create_successor();
+            assert_eq!(count_ticks(&mut monitor), None);
+        }
         monitor.record_commit();
         monitor.record_return();
         assert_eq!(count_ticks(&mut monitor), Some(10));

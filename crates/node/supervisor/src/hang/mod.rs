@@ -4,6 +4,7 @@
 //! A worker whose ranks have waited for the timeout joins an allgather. When all have joined, each
 //! reports in a second one whether its ranks have waited ever since. Then all waited at once.
 
+mod connections;
 pub(crate) mod file_copies;
 mod lost_port;
 mod traffic;
@@ -63,10 +64,12 @@ impl HangHistory {
 }
 
 /// A wait of all ranks of one or more workers.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Hang {
     history: HangHistory,
     waiting_time: Duration,
+    /// A file that the restore needs, and that has changed since the saved epoch.
+    changed_path: Option<String>,
 }
 
 impl Hang {
@@ -78,7 +81,8 @@ impl Hang {
             doubling_count: first.doubling_count.max(second.doubling_count),
             has_saved_progress: first.has_saved_progress || second.has_saved_progress,
         };
-        Self { history, waiting_time: self.waiting_time.min(other.waiting_time) }
+        let waiting_time = self.waiting_time.min(other.waiting_time);
+        Self { history, waiting_time, changed_path: self.changed_path.or(other.changed_path) }
     }
 }
 
@@ -244,8 +248,12 @@ impl Worker {
         let (key, exchange) = (format!("hung-{}", self.hang.round), self.exchange.clone());
         let HangDetector { history, waiting_time, round_state, .. } = self.hang;
         let is_hung = round_state == Some(true) && !self.is_hang_timer_paused();
-        let answer = is_hung.then_some(Hang { history, waiting_time });
+        let changed_path = is_hung.then(|| self.late_cuts.find_changed_path());
         self.spawn_task(async move {
+            let answer = match changed_path {
+                Some(path) => Some(Hang { history, waiting_time, changed_path: path.await }),
+                None => None,
+            };
             let data = postcard::to_stdvec(&answer).expect("an answer is serializable");
             let answers = exchange.allgather(&key, data).await.into_iter().flatten();
             let hangs: Option<Vec<Hang>> =
@@ -256,7 +264,9 @@ impl Worker {
 
     /// `hang` is `None` unless all workers have waited at once.
     pub(crate) fn finish_hang_round(&mut self, hang: Option<Hang>) {
-        let Some(Hang { history, waiting_time }) = hang else { return self.hang.end_round() };
+        let Some(Hang { history, waiting_time, changed_path }) = hang else {
+            return self.hang.end_round();
+        };
         let config = &self.context.config;
         let problem = format!(
             "and all other ranks have waited in MPI for {waiting_time:.1?} without progress"
@@ -264,16 +274,28 @@ impl Worker {
         let causes = "either the program has a deadlock, or MPI cannot connect its ranks (check \
                       --interface and firewalls); if one MPI call may take that long, set --step-timeout";
         let count = history.count_recent_hangs() + 1;
-        let (kind, description) = if count < MAX_HANG_COUNT {
+        let is_overdue =
+            config.step_timeout.is_some() || waiting_time >= config.unrecoverable_timeout;
+        // The call may only be slow, and a restore that fails would end the job.
+        let (kind, description) = if count < MAX_HANG_COUNT
+            && (changed_path.is_none() || is_overdue)
+        {
             self.hang.history = history.record_hang();
             (RankFailureKind::Crashed, problem)
-        } else if config.step_timeout.is_some() || waiting_time >= config.unrecoverable_timeout {
+        } else if is_overdue {
             (RankFailureKind::Errored, format!("{problem}, {count} times in a row; {causes}"))
         } else {
             if self.plan.worker_index == 0 && self.hang.next_round_time.is_zero() {
+                let details = match changed_path.filter(|_| count < MAX_HANG_COUNT) {
+                    Some(path) => format!(
+                        "; {path:?} has changed since the last saved epoch, whose restore needs it. \
+                         The job rolls back only"
+                    ),
+                    None => format!(", {count} times in a row; {causes}. The job ends"),
+                };
                 (config.stderr_sink)(format!(
-                    "respare: WARNING: rank 0 {problem}, {count} times in a row; {causes}. The job \
-                     ends if this wait reaches the --unrecoverable-timeout of {:?}",
+                    "respare: WARNING: rank 0 {problem}{details} if this wait reaches the \
+                     --unrecoverable-timeout of {:?}",
                     config.unrecoverable_timeout
                 ));
             }
@@ -320,7 +342,11 @@ mod tests {
         let idle = HangHistory::default().record_hang().record_hang();
         let busy = HangHistory { has_saved_progress: true, ..idle };
         let merge = |histories: [HangHistory; 2]| {
-            let [first, second] = histories.map(|history| Hang { history, waiting_time: TIMEOUT });
+            let [first, second] = histories.map(|history| Hang {
+                history,
+                waiting_time: TIMEOUT,
+                changed_path: None,
+            });
             first.merge(second).history.count_recent_hangs()
         };
         assert_eq!((merge([idle, busy]), merge([HangHistory::default(), idle])), (0, 2));

@@ -165,6 +165,19 @@ impl LateCuts {
         self.has_warned = false;
     }
 
+    /// Returns a task that finds a file which has changed since the saved epoch, whose restore needs it.
+    pub fn find_changed_path(&self) -> impl Future<Output = Option<String>> + use<> {
+        let files = self.saved_files.clone();
+        async move {
+            let find_changed_file = || files.into_iter().find(|file| !file.is_unchanged());
+            match tokio::task::spawn_blocking(find_changed_file).await {
+                Ok(file) => file.map(|file| file.path.display().to_string()),
+                // The runtime shuts down.
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+
     pub fn record_request(&mut self, epoch: Epoch, now: Duration) {
         let samples = VecDeque::new();
         self.pending = Some(PendingCut {
@@ -387,14 +400,10 @@ impl Worker {
         self.late_cuts.reported_at = now;
         let (key, exchange) = (format!("late-cut-{}", self.late_cuts.round), self.exchange.clone());
         let is_rollback_near = may_hang || report.allows_rollback;
-        let files = is_rollback_near.then(|| self.late_cuts.saved_files.clone());
+        let changed_path = is_rollback_near.then(|| self.late_cuts.find_changed_path());
         self.spawn_task(async move {
-            if let Some(files) = files {
-                let find_changed_file = || files.into_iter().find(|file| !file.is_unchanged());
-                let Ok(file) = tokio::task::spawn_blocking(find_changed_file).await else {
-                    return TaskResult::Finished;
-                };
-                report.changed_path = file.map(|file| file.path.display().to_string());
+            if let Some(changed_path) = changed_path {
+                report.changed_path = changed_path.await;
             }
             let data = postcard::to_stdvec(&report).expect("a report is serializable");
             let reports = exchange.allgather(&key, data).await.ok().and_then(|reports| {

@@ -79,9 +79,9 @@ fn start_stripe(options: &Options, network: &Network, nodes: Range<usize>) -> St
     let config = TransferConfig {
         thread_count: options.threads,
         sliced_thread_count: options.threads,
-        clock: Default::default(),
         socket_buffer_bytes: options.socket_buffer_size.0 as usize,
         max_encoding_rate: options.max_encoding_rate.and_then(|rate| NonZeroU64::new(rate.0)),
+        ..TransferConfig::default()
     };
     let nodes: Vec<_> = nodes
         .map(|node| {

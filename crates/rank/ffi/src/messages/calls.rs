@@ -296,7 +296,9 @@ pub(super) unsafe fn intercept_call(
     } else if is_nested {
         call.record(operation)
     } else {
-        rank_library::raw::report_mpi_call(has_pointer_handles, || call.record(operation))
+        rank_library::raw::report_mpi_call(has_pointer_handles, || {
+            call.record(operation).map(|()| call.has_progressed(operation))
+        })
     };
     CURRENT_KEY.set(outer_key);
     result.err().unwrap_or(0)
@@ -618,6 +620,20 @@ impl Call {
 
     fn is_flag_set(&self, flag: Option<usize>) -> bool {
         flag.is_none_or(|flag| self.read_integer(flag, 0) != 0)
+    }
+
+    /// Returns whether this call, which has succeeded, was more than a poll without a result.
+    fn has_progressed(&self, operation: Operation) -> bool {
+        use Operation::*;
+        match operation {
+            CompleteAll { flag, .. } | Match { flag } | CloseEpoch { flag, .. } => {
+                self.is_flag_set(flag)
+            }
+            // `MPI_Waitany` lacks the flag of `MPI_Testany`.
+            CompleteAny => self.is_flag_set((self.last == 4).then_some(3)),
+            CompleteSome => self.read_integer(2, 0) != 0,
+            _ => true,
+        }
     }
 
     fn record_completions(&mut self, operation: Operation, is_array: bool) -> Result<(), c_int> {
