@@ -25,7 +25,8 @@ messages could count unsuccessful polls too.
 
 The hooks counted every return from MPI as progress, also that of a poll without a result. They no longer do, as with images.
 `ConnectionMonitor` (hang/connections.rs) treats a reset like a port's return: a rank's TCP connection to another host has vanished, and the host's
-`EstabResets` has grown. Counting all polls as waits was rejected, because a program may poll while it computes for minutes.
+`EstabResets` has grown. UCX also closes duplicate connections itself, so every rank must wait or poll too.
+Counting all polls as waits was rejected, because a program may poll while it computes for minutes.
 
 The cost: a thread lists the ranks' sockets whenever the generation's age has grown by a quarter, about 60 times in 60 hours, and
 once per stall if the host has had a reset. A connection that opens and is reset between two samples is missed.

@@ -56,8 +56,9 @@ pub fn report_mpi_call(
     let result = call().inspect_err(|&code| control.abort_state.record_returned_error(code));
     control.abort_state.statuses.clear();
     control.set_waiting(false);
-    if result != Ok(false) {
-        control.record_progress();
+    match result {
+        Ok(false) => control.late_cut.has_polled.store(true, Relaxed),
+        _ => control.record_progress(),
     }
     result.map(drop)
 }

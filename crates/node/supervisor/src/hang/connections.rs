@@ -28,7 +28,10 @@ impl Sample {
 
 /// Returns how many established connections of this host have ended by a reset or a timeout.
 fn read_reset_count() -> Option<u64> {
-    Some(procfs::net::snmp().ok()?.tcp_estab_resets)
+    // The parser of `procfs` fails on a kernel without UDP-Lite.
+    let table = std::fs::read_to_string("/proc/net/snmp").ok()?;
+    let mut rows = table.lines().filter(|line| line.starts_with("Tcp:")).map(str::split_whitespace);
+    rows.next()?.zip(rows.next()?).find(|&(name, _)| name == "EstabResets")?.1.parse().ok()
 }
 
 #[derive(Default)]

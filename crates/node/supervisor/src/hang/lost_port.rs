@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
+use respare_rank_ipc::ControlBlock;
 use respare_types::ranks::{RankFailure, RankFailureKind};
 
 use super::connections::ConnectionMonitor;
@@ -28,12 +29,17 @@ const ROUNDS_PER_TIMEOUT: u32 = 4;
 struct Answer {
     has_ended_stall: AtomicBool,
     suspects_port: AtomicBool,
+    /// MPI also closes connections itself, so this counts only if no worker `has_rank_outside_mpi`.
+    suspects_connection: AtomicBool,
+    has_rank_outside_mpi: AtomicBool,
 }
 
 #[derive(Default)]
 pub(super) struct LostPortMonitor {
     /// The time since the port's return, until the suspicion ends.
     suspect_time: Option<Duration>,
+    /// Whether the suspicion comes from a reset connection alone.
+    is_reset_only: bool,
     connections: ConnectionMonitor,
     activity_count: u64,
     pause: Duration,
@@ -62,7 +68,11 @@ impl LostPortMonitor {
     }
 
     fn record_return(&mut self) {
-        self.suspect_time = Some(Duration::ZERO);
+        (self.suspect_time, self.is_reset_only) = (Some(Duration::ZERO), false);
+    }
+
+    fn record_reset(&mut self) {
+        self.is_reset_only |= self.suspect_time.replace(Duration::ZERO).is_none();
     }
 
     /// Returns whether this worker joins a round. `may_wait` is false if a rank is known to compute.
@@ -98,7 +108,9 @@ impl LostPortMonitor {
             self.answer = Arc::default();
         }
         let is_overdue = |time: Duration| time.min(self.stall_time) >= stall_timeout;
-        self.answer.suspects_port.store(self.suspect_time.is_some_and(is_overdue), Relaxed);
+        let is_suspect = self.suspect_time.is_some_and(is_overdue);
+        self.answer.suspects_port.store(is_suspect && !self.is_reset_only, Relaxed);
+        self.answer.suspects_connection.store(is_suspect, Relaxed);
         joins_round
     }
 }
@@ -114,7 +126,16 @@ impl Worker {
         }
         let controls = self.list_controls();
         let activity_count = controls.map(|it| it.get_work_count() + it.get_progress_count()).sum();
-        // With regions, the agent does not see the polls.
+        if !self.uses_images() && activity_count != self.hang.lost_port.activity_count {
+            self.list_controls().for_each(|it| it.late_cut.has_polled.store(false, Relaxed));
+        }
+        let is_in_mpi = |it: &ControlBlock| it.is_waiting() || it.late_cut.has_polled.load(Relaxed);
+        let has_rank_outside_mpi = self.ranks.iter().any(|rank| {
+            !rank.uses_images
+                && rank.arrival.is_none()
+                && !rank.get_control().is_some_and(is_in_mpi)
+        });
+        // With regions, the agent does not see every kind of poll.
         let may_wait = self.ranks.iter().enumerate().all(|(index, rank)| {
             rank.stage == Stage::Computing
                 && !self.is_held_by_epoch(index)
@@ -125,9 +146,11 @@ impl Worker {
         let monitor = &mut self.hang.lost_port;
         let is_stalled = monitor.stall_time >= timeout / ROUNDS_PER_TIMEOUT;
         if monitor.connections.detect_reset(elapsed, is_stalled, pids) {
-            monitor.record_return();
+            monitor.record_reset();
         }
-        if monitor.record_tick(activity_count, may_wait, elapsed, timeout) {
+        let joins_round = monitor.record_tick(activity_count, may_wait, elapsed, timeout);
+        monitor.answer.has_rank_outside_mpi.store(has_rank_outside_mpi, Relaxed);
+        if joins_round {
             self.join_stall_round();
         }
     }
@@ -139,13 +162,21 @@ impl Worker {
         self.spawn_task(async move {
             let exchange_answers = async {
                 exchange.allgather_distinct(&format!("stalled-{round}"), Vec::new()).await.ok()?;
-                let flags = [&answer.has_ended_stall, &answer.suspects_port];
+                let flags = [
+                    &answer.has_ended_stall,
+                    &answer.suspects_port,
+                    &answer.suspects_connection,
+                    &answer.has_rank_outside_mpi,
+                ];
                 let data = flags.map(|flag| u8::from(flag.load(Relaxed))).into();
                 exchange.allgather_distinct(&format!("port-{round}"), data).await.ok()
             };
             let answers = exchange_answers.await.unwrap_or_default();
             let is_set = |index: usize| answers.iter().any(|flags| flags.get(index) == Some(&1));
-            if is_set(0) || !is_set(1) {
+            let [has_ended_stall, suspects_port, suspects_connection, has_rank_outside_mpi] =
+                [0, 1, 2, 3].map(is_set);
+            let is_suspect = suspects_port || suspects_connection && !has_rank_outside_mpi;
+            if has_ended_stall || !is_suspect {
                 return TaskResult::Finished;
             }
             rollback_count.fetch_add(1, Relaxed);
