@@ -88,7 +88,7 @@ pub(crate) async fn measure_networks(
     probe: &SpeedProbe,
 ) -> io::Result<Vec<NetworkSample>> {
     let agent_ip = dialer.get_local_peer().address.ip();
-    if agent_ip.is_loopback() {
+    if agent_ip.is_loopback() || probe.peers.iter().all(|peer| peer.address.ip() == agent_ip) {
         return Ok(Vec::new());
     }
     let networks = spawn_blocking(move || list_used_networks(agent_ip)).await??;

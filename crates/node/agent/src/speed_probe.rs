@@ -77,8 +77,10 @@ impl SpeedProber {
 
 async fn measure_link(dialer: &Dialer, probe: &SpeedProbe) -> Option<Duration> {
     let mut times = Vec::new();
-    // Nodes on loopback have no link.
-    for &peer in probe.peers.iter().filter(|peer| !peer.address.ip().is_loopback()) {
+    // Nodes on one host have no link.
+    let own_ip = dialer.get_local_peer().address.ip();
+    let is_remote = |ip: std::net::IpAddr| !ip.is_loopback() && ip != own_ip;
+    for &peer in probe.peers.iter().filter(|peer| is_remote(peer.address.ip())) {
         let result = timeout(probe.timeout, measure_exchange(dialer, peer)).await;
         times.extend(result.map_or(Some(probe.timeout), Result::ok));
     }
