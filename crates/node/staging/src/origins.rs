@@ -331,6 +331,24 @@ impl Workspace {
         Ok((!is_known).then_some(Edit { origin, original }))
     }
 
+    /// Fails if another process has edited the `published` file, and has left it with the length and the time of
+    /// the changed working `copy`. The publisher would take that file for its own work.
+    pub fn check_simultaneous_edit(
+        &self,
+        name: &OutputName,
+        copy: &Entry,
+        published: &Entry,
+    ) -> Result<()> {
+        if Revision::from_metadata(&copy.metadata).matches(&published.metadata)
+            && published.metadata.is_file()
+            && self.find_edit(name)?.is_some()
+            && !self.has_same_content(name, copy, published)?
+        {
+            return Err(report_conflict(&published.path));
+        }
+        Ok(())
+    }
+
     /// Returns whether the working copy `entry` is as it was made or sealed, and its original no longer is.
     pub fn is_outdated_copy(&self, name: &OutputName, entry: &Entry) -> Result<bool> {
         Ok(self.find_edit(name)?.is_some_and(|edit| edit.origin.matches(entry)))
@@ -355,6 +373,18 @@ impl Workspace {
     /// Fails if a process that holds the unchanged working copy of `name` open has missed an edit.
     pub fn check_held_copy(&self, name: &OutputName) -> Result<()> {
         self.find_missed_edit(name)?.map_or(Ok(()), |_| Err(refuse_held_file(name)))
+    }
+
+    /// Like [`Self::check_held_copy`], for a copy that a process maps. The last seal has found no edit, so a
+    /// rollback repeats all loads that can have missed it.
+    pub fn check_mapped_copy(&self, name: &OutputName) -> Result<()> {
+        match self.find_missed_edit(name)? {
+            Some((_, true)) => Err(OutputError::Outdated(format!(
+                "another process has changed \"{name}\" while the program had it mapped"
+            ))),
+            Some((_, false)) => Err(refuse_held_file(name)),
+            None => Ok(()),
+        }
     }
 
     /// Like [`Self::check_held_copy`], for a copy that no process maps. An earlier `read` would have refreshed
@@ -497,6 +527,9 @@ impl Workspace {
         // The name can also have another file by now, whose removal of the original is not published.
         if !self.is_origin_published(name)?
             || self.read_text_marker(name, DISCARDED_SUFFIX)?.is_some()
+                && self.has_new_identity(name)?
+                && Some(self.assign_identity(name)?)
+                    != self.directory.read_published_identity(name)?
         {
             return Ok(false);
         }
@@ -562,11 +595,13 @@ impl Workspace {
             return mark_refreshed().and_then(|()| self.remove_markers(name)).map(|()| true);
         };
         let is_current = match &original {
-            Some(Entry { metadata, .. }) => {
+            Some(original @ Entry { metadata, .. }) => {
                 Revision::from_metadata(metadata).matches(&copy.metadata)
                     // An edit in the clock tick of the program's last write has the same time.
                     && (origin.matches(&copy)
-                        || self.directory.has_foreign_edit(name, metadata)? != Some(true))
+                        || self.directory.has_foreign_edit(name, metadata)? != Some(true)
+                            && (metadata.ino() == copy.metadata.ino()
+                                || self.has_same_content(name, &copy, original)?))
             }
             None => false,
         };
@@ -591,8 +626,10 @@ impl Workspace {
                 None => Ok(false),
             };
         }
-        // After the refresh, nothing would show that the caller's mapping has missed the edit.
-        self.check_mapped_copies(self.journal_writer.process_id)?;
+        // After the refresh, nothing would show that a mapping has missed the edit.
+        if !is_current && original.is_some() {
+            self.check_host_mappings()?;
+        }
         mark_refreshed()?;
         match original {
             Some(original) if is_current || are_both_empty || origin.is_same_file(&original) => {

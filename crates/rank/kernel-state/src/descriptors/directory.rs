@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::file::{SavedPath, is_linked, translate_generated_path};
 use super::locks::{self, Lock};
 use super::{Description, OpenDescriptor};
-use crate::directory_identity::DirectoryIdentity;
+use crate::directory_identity::{DirectoryIdentity, find_held_directory};
 use crate::error::{Context, Obstacle};
 use crate::locations::{Location, Locations};
 use crate::ownership::open_directly;
@@ -65,11 +65,12 @@ impl Directory {
         locations: &Locations,
     ) -> Result<Self, Obstacle> {
         let first = group[0];
-        let is_staged = first.path.to_string_lossy().contains(STAGING_MARKER);
+        let resolve_path = || std::fs::canonicalize(format!("/proc/self/fd/{}/.", first.number));
+        // The rename of an unstaged directory to a staged name removes it.
+        let is_staged = first.path.to_string_lossy().contains(STAGING_MARKER)
+            || !is_linked(first) && resolve_path().is_ok();
         // The kernel's path of a listing outlasts a rename or a removal of its directory.
-        let path = match is_staged
-            .then(|| std::fs::canonicalize(format!("/proc/self/fd/{}/.", first.number)))
-        {
+        let path = match is_staged.then(resolve_path) {
             Some(Err(error))
                 if matches!(
                     error.kind(),
@@ -95,7 +96,7 @@ impl Directory {
                 return Err(descriptor.refuse("a directory that it has partly read"));
             }
         }
-        let location = locations.classify_path(&first.path);
+        let location = locations.classify_path(if is_linked(first) { &first.path } else { &path });
         let path = match location {
             Location::Generated => translate_generated_path(first)?,
             _ => path,
@@ -121,10 +122,8 @@ impl Directory {
             if self.is_node_local {
                 create_private_directories(path.as_path())?;
             }
-            let path = match &self.identity {
-                Some(identity) => &SavedPath::new(&identity.find_path(path.as_path())?),
-                None => path,
-            };
+            let path =
+                SavedPath::new(&find_held_directory(path.as_path(), self.identity.as_ref())?);
             let directory = path.open_staged(description.get_flags() | OFlags::DIRECTORY)?;
             if description.offset != 0 {
                 skip_entries(&directory)?;
