@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 use respare_publisher::directory::generate_unique_name;
 use respare_slurm::orphans::{get_finish_claim_path, get_finish_end_path};
 use respare_slurm::shared_file::{propose_value, read_value};
-use respare_slurm::variables::{create_script_command, list_script_task_variables};
+use respare_slurm::variables::list_script_task_variables;
 use respare_types::JobId;
 use respare_types::event::{Event, EventRecord};
 
@@ -43,9 +43,9 @@ pub fn run_finish_command(
 ) {
     let event = Event::FinishCommandStarted { host: crate::host::get_host_name() };
     write_event(EventRecord::create_now(event, None));
-    let mut command = create_script_command("/bin/sh");
+    let mut command = crate::script_environment::create_shell_command(script);
     command.envs(list_script_task_variables());
-    command.arg("-c").arg(script).env("RESPARE_EXIT_STATUS", job_status.to_string());
+    command.env("RESPARE_EXIT_STATUS", job_status.to_string());
     // These are the statuses of a shell.
     let exit_status = match command.stdin(Stdio::null()).stdout(stdout).stderr(stderr).status() {
         Ok(status) => status.code().unwrap_or(128 + status.signal().unwrap_or(0)),

@@ -21,6 +21,7 @@ mod program;
 mod rank_environment;
 mod report;
 mod run;
+mod script_environment;
 mod secret;
 mod signals;
 mod slurm_task;

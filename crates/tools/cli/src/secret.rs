@@ -38,7 +38,7 @@ pub fn write_private_file(path: &Path, content: &[u8]) -> anyhow::Result<()> {
     let write_file = || -> std::io::Result<()> {
         if !std::fs::read(path).is_ok_and(|existing| existing == content) {
             let directory = path.parent().expect("the path has a parent");
-            let mut file = tempfile::NamedTempFile::new_in(directory)?;
+            let mut file = respare_slurm::shared_file::create_temporary_file(directory)?;
             file.write_all(content)?;
             file.persist(path)?;
         }

@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::values::parse_duration;
 
-const JOB_VARIABLE: &str = "RESPARE_JOB_ID";
+pub const JOB_VARIABLE: &str = "RESPARE_JOB_ID";
+pub const REQUEST_VARIABLE: &str = "RESPARE_SPARE_REQUEST";
 /// The time in which the command of a lost node dies with it.
 const COMMAND_EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time for which a lost requester can keep its locks before its host counts as frozen.
@@ -97,12 +98,12 @@ impl SpareCommands {
         request: Option<u32>,
         stdin: Stdio,
     ) -> io::Result<()> {
-        let mut command = respare_slurm::variables::create_script_command("/bin/sh");
+        let mut command = crate::script_environment::create_shell_command(script);
         // In a group of its own, the command survives a signal to this node.
-        command.arg("-c").arg(script).process_group(0).stdin(stdin).stdout(io::stderr());
+        command.process_group(0).stdin(stdin).stdout(io::stderr());
         command.env(JOB_VARIABLE, job.to_string()).env_remove(crate::run::LAUNCH_VARIABLE);
         command.env(crate::job_directory::OUTPUT_DIRECTORY_VARIABLE, &self.output_directory);
-        command.envs(request.map(|request| ("RESPARE_SPARE_REQUEST", request.to_string())));
+        command.envs(request.map(|request| (REQUEST_VARIABLE, request.to_string())));
         let mut child = command.spawn()?;
         let group = Pid::from_child(&child);
         self.running.lock().expect("no holder panics").insert(group);

@@ -22,7 +22,8 @@ static GPU_COUNTS: LazyLock<HashMap<String, u32>> = LazyLock::new(|| {
     })
 });
 
-fn query_gpu_counts(job_id: u32) -> anyhow::Result<HashMap<String, u32>> {
+/// Returns the node lists of the job, each with the generic resources of one of its nodes.
+fn query_resources(job_id: u32) -> anyhow::Result<Vec<(String, String)>> {
     let text = run_slurm_command("scontrol", &["--details", "show", "job", &job_id.to_string()])?;
     // The id of an array job also selects its other tasks, and that of a heterogeneous job its components.
     let is_own = |record: &&str| {
@@ -30,22 +31,34 @@ fn query_gpu_counts(job_id: u32) -> anyhow::Result<HashMap<String, u32>> {
             .iter()
             .any(|name| find_field(record, name) == Some(&job_id.to_string()))
     };
+    let lines = text.split("\n\n").filter(is_own).flat_map(str::lines);
+    let pairs = lines.filter_map(|line| find_field(line, "Nodes").zip(find_field(line, "GRES")));
+    Ok(pairs.map(|(node_list, resources)| (node_list.into(), resources.into())).collect())
+}
+
+fn query_gpu_counts(job_id: u32) -> anyhow::Result<HashMap<String, u32>> {
     let mut counts = HashMap::new();
-    for line in text.split("\n\n").filter(is_own).flat_map(str::lines) {
-        if let Some((node_list, resources)) =
-            find_field(line, "Nodes").zip(find_field(line, "GRES"))
-        {
-            let names = expand_node_list(node_list)?.into_iter();
-            counts.extend(names.map(|name| (name, count_gpus(resources))));
-        }
+    for (node_list, resources) in query_resources(job_id)? {
+        let names = expand_node_list(&node_list)?.into_iter();
+        counts.extend(names.map(|name| (name, count_gpus(&resources))));
     }
     Ok(counts)
 }
 
-/// `resources` is a list such as `gpu:a100:2(IDX:0,2),nic:1`.
+/// Returns the value of `--gpus-per-node`, such as `a100:2`, for the GPUs of the job's first node.
+pub(crate) fn query_node_gpus(job_id: u32) -> anyhow::Result<Option<String>> {
+    let nodes = query_resources(job_id)?;
+    let gpus = Vec::from_iter(nodes.iter().take(1).flat_map(|(_, resources)| list_gpus(resources)));
+    Ok((!gpus.is_empty()).then(|| gpus.join(",")))
+}
+
+/// Lists the `[TYPE:]COUNT` of each kind. `resources` is a list such as `gpu:a100:2(IDX:0,2),nic:1`.
+fn list_gpus(resources: &str) -> impl Iterator<Item = &str> {
+    resources.split(',').filter_map(|item| item.strip_prefix("gpu:")?.split('(').next())
+}
+
 fn count_gpus(resources: &str) -> u32 {
-    let items = resources.split(',').filter_map(|item| item.strip_prefix("gpu:"));
-    items.filter_map(|item| item.split('(').next()?.rsplit(':').next()?.parse::<u32>().ok()).sum()
+    list_gpus(resources).filter_map(|item| item.rsplit(':').next()?.parse::<u32>().ok()).sum()
 }
 
 pub(crate) fn is_gpu_variable(name: &std::ffi::OsStr) -> bool {

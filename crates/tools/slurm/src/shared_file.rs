@@ -1,6 +1,8 @@
 //! Small files in the output directory that several hosts create and read.
 
+use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -9,12 +11,19 @@ pub fn get_slurm_directory(output_directory: &Path) -> PathBuf {
     output_directory.join(".respare/slurm")
 }
 
+/// Like `NamedTempFile::new_in`, whose errors lack the `errno` that identifies an outage.
+pub fn create_temporary_file(directory: &Path) -> io::Result<tempfile::NamedTempFile> {
+    tempfile::Builder::new().make_in(directory, |path| {
+        File::options().read(true).write(true).create_new(true).mode(0o600).open(path)
+    })
+}
+
 /// Creates `path` with `value` unless it exists, and returns its content. Only the owner can read it.
 pub fn propose_value(path: &Path, value: &str) -> anyhow::Result<String> {
     let propose = || -> io::Result<String> {
         let directory = path.parent().expect("the path has a parent");
         std::fs::create_dir_all(directory)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        let mut file = create_temporary_file(directory)?;
         file.write_all(value.as_bytes())?;
         file.as_file().sync_all()?;
         // NFS can report the failure of a link that it made, so the content decides.

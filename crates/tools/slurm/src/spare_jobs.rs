@@ -28,9 +28,6 @@ const COPIED_FIELDS: [(&str, &str); 7] = [
     ("%f", "--constraint"),
     ("%x", "--exclude"),
 ];
-/// Likewise for the variables of the job script.
-const COPIED_VARIABLES: [(&str, &str); 2] =
-    [("SLURM_MEM_PER_NODE", "--mem"), ("SLURM_GPUS_ON_NODE", "--gpus-per-node")];
 /// Without `--exclusive`, a spare could share a host with another node of the job, and fail with it.
 const SCRIPT_HEADER: &str = "#!/bin/sh
 #SBATCH --nodes=1 --ntasks=1 --exclusive --no-kill --no-requeue --export=ALL --output=%j.out
@@ -60,8 +57,11 @@ pub fn list_node_options(slurm_job_id: u32) -> anyhow::Result<Vec<String>> {
     options.push(format!("--cpus-per-task={cpu_count}"));
     let megabytes = read_number("SLURM_MEM_PER_CPU").map(|megabytes| megabytes * cpu_count);
     options.extend(megabytes.map(|megabytes| format!("--mem={megabytes}")));
-    for (name, option) in COPIED_VARIABLES {
-        options.extend(std::env::var(name).map(|value| format!("{option}={value}")));
+    options.extend(std::env::var("SLURM_MEM_PER_NODE").map(|value| format!("--mem={value}")));
+    if let Ok(count) = std::env::var("SLURM_GPUS_ON_NODE") {
+        // That variable lacks the type, and another one can compute other bits.
+        let gpus = crate::gpus::query_node_gpus(slurm_job_id)?.filter(|gpus| gpus.contains(':'));
+        options.push(format!("--gpus-per-node={}", gpus.unwrap_or(count)));
     }
     Ok(options)
 }

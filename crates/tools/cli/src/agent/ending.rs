@@ -215,7 +215,7 @@ fn become_watcher(
         ("--on-finish=", arguments.node.on_finish.clone()),
     ];
     let result = crate::executables::create_own_command().and_then(|mut command| {
-        command.arg(RELEASE_SUBCOMMAND);
+        crate::script_environment::restore_script_variables(command.arg(RELEASE_SUBCOMMAND));
         for (name, value) in options {
             command.args(value.map(|value| OsString::from_iter([name.into(), value])));
         }

@@ -73,6 +73,9 @@ fn adopt_environment(directory: &OutputDirectory, record: &LaunchRecord) -> anyh
     };
     let own_variables = select_variables(std::env::vars_os().collect());
     let job_variables = select_variables(record.variables.clone());
+    let [job, own] = [&job_variables, &own_variables]
+        .map(|it| Environment { variables: it.clone(), umask: None });
+    crate::script_environment::ADOPTION_REVERSAL.get_or_init(|| job.list_changes(&own));
     // SAFETY: the only other thread writes diagnostics.
     unsafe {
         own_variables.keys().for_each(|name| std::env::remove_var(name));

@@ -37,6 +37,7 @@ use respare_types::event::{EventRecord, Outcome};
 
 use crate::events::EventWriter;
 use crate::finish_command::{claim_finish_command, run_finish_command};
+use crate::job_directory::repeat_during_outage;
 use crate::message_spool::get_spool_directory;
 pub use arguments::RunArguments;
 pub use batch_script::{TRACER_SUBCOMMAND, run_tracer};
@@ -51,6 +52,13 @@ pub use signal_step::{SIGNAL_TASK_SUBCOMMAND, run_signal_task};
 pub use spare_jobs::{REQUEST_SUBCOMMAND, RequestArguments, request_spare};
 pub use take_over::HANDED_OVER_STATUS;
 use take_over::TakeOver;
+
+impl RunArguments {
+    /// Returns how long the start waits for the file system. A take-over waits as long as its job does.
+    fn get_outage_timeout(&self) -> Duration {
+        if self.take_over { self.job.get_unrecoverable_timeout() } else { Duration::ZERO }
+    }
+}
 
 pub fn run_job(
     mut arguments: RunArguments,
@@ -117,9 +125,14 @@ pub fn run_job(
     }
     // Under Slurm, each agent adopts the launch.
     let adopted_job = take_over.filter(|_| allocation.is_none()).map(|it| it.job);
-    let launch = adopted_job.map(|job| arguments.job.adopt_launch(job)).transpose()?.flatten();
+    let outage_timeout = arguments.get_outage_timeout();
+    let launch = repeat_during_outage(outage_timeout, || {
+        adopted_job.map_or(Ok(None), |job| arguments.job.adopt_launch(job))
+    })?;
     let program = match take_over {
-        Some(_) => arguments.job.inspect_running_programs(None)?,
+        Some(_) => {
+            repeat_during_outage(outage_timeout, || arguments.job.inspect_running_programs(None))?
+        }
         None => arguments.job.validate()?,
     };
     if take_over.is_none() {
@@ -133,11 +146,15 @@ pub fn run_job(
         )?;
     }
     if arguments.node.spares_on_demand {
-        spare_jobs::set_spare_commands(&mut arguments, has_ranks_per_node)?;
+        repeat_during_outage(outage_timeout, || {
+            spare_jobs::set_spare_commands(&mut arguments, has_ranks_per_node)
+        })?;
     }
     let options = &arguments.job;
     let spare_commands = options.create_spare_commands()?;
-    let mut events = EventWriter::open_shared(options.events.as_deref())?;
+    let mut events = repeat_during_outage(outage_timeout, || {
+        EventWriter::open_shared(options.events.as_deref())
+    })?;
     if take_over.is_none() {
         events.truncate_log()?;
     }

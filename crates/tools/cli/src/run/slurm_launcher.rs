@@ -33,6 +33,7 @@ use super::take_over::TakeOver;
 use crate::console::print_diagnostic;
 use crate::events::EventWriter;
 use crate::finish_command::claim_finish_command;
+use crate::job_directory::repeat_during_outage;
 use crate::message_spool::SpoolReader;
 use crate::options::JobOptions;
 use crate::stdin::Spool;
@@ -204,14 +205,19 @@ pub async fn run_in_allocation(
     let secret =
         take_over.map_or_else(|| Secret::generate_text().into_bytes(), |it| it.secret.clone());
     let directory = std::path::absolute(get_slurm_directory(&options.output_directory))?;
-    std::fs::create_dir_all(&directory)
-        .with_context(|| format!("cannot create {}", directory.display()))?;
     // The job's own file can belong to a running job, until this one has claimed the directory.
     let create_path = |name| TempPath::try_from_path(directory.join(generate_unique_name(name)));
     let (secret_path, stdin_path) = (create_path("secret")?, create_path("stdin")?);
+    repeat_during_outage(arguments.get_outage_timeout(), || {
+        // Unlike the error of `create_dir_all` for a directory that exists, that of `metadata` shows an outage.
+        if !std::fs::exists(&directory)? {
+            std::fs::create_dir_all(&directory)
+                .with_context(|| format!("cannot create {}", directory.display()))?;
+        }
+        crate::secret::write_private_file(&secret_path, &secret)
+    })?;
     let has_stdin_file =
         launch.is_none() && share_stdin(options, &stdin_path).context("cannot copy stdin")?;
-    crate::secret::write_private_file(&secret_path, &secret)?;
     let restore_limit = raise_descriptor_limit()?;
     // Like `srun`, it listens on every interface.
     let listener = bind_listener((Ipv6Addr::UNSPECIFIED, 0).into())
