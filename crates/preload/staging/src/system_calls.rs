@@ -12,7 +12,7 @@ use respare_interpose::{Errno, borrow_text, declare_next, export};
 use crate::agent::{
     CallKind, Message, Outcome, PathCall, forward_call, forward_pair, refuse_process,
 };
-use crate::call_state::{ForwardedCall, has_staged_paths};
+use crate::call_state::{ForwardedCall, call_with_cleanup, has_staged_paths};
 use crate::environment::{StringList, has_agent};
 use crate::identity::is_serving_program;
 use crate::kernel::Arguments;
@@ -229,28 +229,30 @@ impl SystemCall {
         })
     }
 
-    /// Returns whether this is a change of attributes that only the file's owner may make.
-    fn requires_owner(&self) -> bool {
+    /// Adds to `call` which attributes this system call changes.
+    fn describe_change(&self, call: PathCall) -> PathCall {
         let changes_ownership = |index: usize| {
             let [user, group] = [index, index + 1].map(|index| self.arguments[index] as _);
             functions::changes_ownership(user, group)
         };
-        match self.number {
+        call.require_owner(match self.number {
             #[cfg(target_arch = "x86_64")]
-            libc::SYS_chmod => true,
+            libc::SYS_chmod => return call.mark_mode_change(),
             #[cfg(target_arch = "x86_64")]
             libc::SYS_chown | libc::SYS_lchown => changes_ownership(1),
             #[cfg(target_arch = "x86_64")]
             libc::SYS_utime | libc::SYS_utimes => self.arguments[1] != 0,
             #[cfg(target_arch = "x86_64")]
             libc::SYS_futimesat => self.arguments[2] != 0,
-            libc::SYS_fchmod | libc::SYS_fchmodat | FCHMODAT2_NUMBER => true,
+            libc::SYS_fchmod | libc::SYS_fchmodat | FCHMODAT2_NUMBER => {
+                return call.mark_mode_change();
+            }
             libc::SYS_fchown => changes_ownership(1),
             libc::SYS_fchownat => changes_ownership(2),
             // SAFETY: this argument is null, or points to two times.
             libc::SYS_utimensat => unsafe { functions::has_explicit_times(self.arguments[2] as _) },
             _ => false,
-        }
+        })
     }
 
     fn is_special_node(&self, path_index: usize) -> bool {
@@ -277,9 +279,20 @@ impl SystemCall {
     /// `path` is the argument at `path_index`.
     #[inline(never)]
     fn stage_path(&mut self, path_index: usize, call: PathCall, path: &CStr) -> Result<c_long> {
-        let _call = ForwardedCall::begin();
-        let mut message = Message::new();
-        let outcome = forward_call(&mut message, call, path)?;
+        call_with_cleanup((Message::new(), ForwardedCall::begin()), |(message, forwarded_call)| {
+            self.forward_path(path_index, call, path, message, forwarded_call)
+        })
+    }
+
+    fn forward_path(
+        &mut self,
+        path_index: usize,
+        call: PathCall,
+        path: &CStr,
+        message: &mut Message,
+        forwarded_call: &ForwardedCall,
+    ) -> Result<c_long> {
+        let outcome = forward_call(message, call, path)?;
         let actual_path = message.get_path().unwrap_or(path);
         let is_redirected = actual_path != path && !actual_path.to_bytes().starts_with(b"/proc/");
         let is_staged = outcome == Outcome::Done || (is_redirected && !message.is_input);
@@ -300,9 +313,11 @@ impl SystemCall {
         }
         self.arguments[path_index] =
             message.select_path(self.arguments[path_index] as Text) as c_long;
-        let result = failures::check_path_call(call, message.get_path(), || self.call_next());
+        let result = failures::check_path_call(call, message.get_path(), || {
+            forwarded_call.run_interruptibly(|| self.call_next())
+        });
         if self.returns_descriptor() && result >= 0 {
-            descriptors::track_open(result as c_int, &message, path);
+            descriptors::track_open(result as c_int, message, path);
             appends::prepare_write_records(result as c_int, call.flags);
             if is_inline_change {
                 appends::invalidate_append_log(result as c_int);
@@ -367,17 +382,13 @@ impl SystemCall {
                 {
                     return Ok(self.call_next());
                 }
-                self.stage_path(
-                    index,
-                    call.require_owner(self.requires_owner()),
-                    path.unwrap_or_default(),
-                )
+                self.stage_path(index, self.describe_change(call), path.unwrap_or_default())
             }
             Effect::Pair { kind, has_directories, flags } => {
                 self.stage_pair(kind, has_directories, flags)
             }
             Effect::Descriptor(kind) => {
-                let call = PathCall::from(kind).require_owner(self.requires_owner());
+                let call = self.describe_change(kind.into());
                 Ok(functions::stage_descriptor(call, self.get_integer(0), |path| match path {
                     Some(path) => self.change_working_copy(path),
                     None => self.call_next(),
