@@ -40,6 +40,7 @@ pub struct HostLoad {
 /// Raises this process's limit on open files as far as it goes, and returns the former limit.
 pub fn raise_descriptor_limit() -> std::io::Result<Rlimit> {
     let limit = getrlimit(Resource::Nofile);
+    crate::script_environment::DESCRIPTOR_LIMIT.get_or_init(|| limit);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
     Ok(limit)
 }

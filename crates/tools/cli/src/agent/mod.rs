@@ -24,6 +24,7 @@ use respare_types::LaunchId;
 use crate::binding::{RankBindings, adopt_allocated_cpus};
 use crate::events::EventWriter;
 use crate::host::{HostLoad, check_take_over_limit, divide_host, get_host_name};
+use crate::job_directory::repeat_during_outage;
 use crate::link::LauncherLink;
 use crate::options::NodeSettings;
 use crate::stdin::{Scope, Spool};
@@ -58,9 +59,12 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let failure_domain = arguments.node.domain.find_label(&host_name)?;
     // The adoption changes the current directory.
     arguments.secret_file = arguments.secret_file.map(std::path::absolute).transpose()?;
+    // An agent that joins waits for the file system as long as its job does.
+    let outage_timeout =
+        if arguments.join { arguments.job.get_unrecoverable_timeout() } else { Duration::ZERO };
     let adoption = arguments.join.then(|| {
         let (job, _) = arguments.wait_for_running_job()?;
-        anyhow::Ok((job, arguments.job.adopt_launch(job)?))
+        anyhow::Ok((job, repeat_during_outage(outage_timeout, || arguments.job.adopt_launch(job))?))
     });
     if arguments.report_obsolete_request() {
         return Ok(ExitCode::SUCCESS);
@@ -68,8 +72,9 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let (joined_job, launch) = adoption.transpose()?.unzip();
     let take_over = joined_job.zip(arguments.launch.map(LaunchId));
     let options = &arguments.job;
-    let mut program = program
-        .map_or_else(|| options.inspect_running_programs(arguments.secret_file.clone()), Ok)?;
+    let inspect_programs = || options.inspect_running_programs(arguments.secret_file.clone());
+    let mut program =
+        program.map_or_else(|| repeat_during_outage(outage_timeout, inspect_programs), Ok)?;
     let layout = options.get_layout();
     program.description.mpi.interface =
         arguments.node.listen.interface.as_deref().map(|name| name.trim().into());
@@ -89,7 +94,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         job_directories::check_job_specific_directory(step.job_id).as_deref().map(print_warning);
     }
 
-    let endpoint = arguments.discover_job(step.as_ref());
+    let endpoint = repeat_during_outage(outage_timeout, || arguments.discover_job(step.as_ref()));
     if arguments.report_obsolete_request() {
         return Ok(ExitCode::SUCCESS);
     }
@@ -139,11 +144,13 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let temporary_directory = options.create_ram_directory()?;
     let ram_directory = temporary_directory.path().to_owned();
     let cleanup = crate::run::Cleanup::spawn(temporary_directory)?;
-    let stdin = match arguments.join {
-        true => Spool::from_running_job(&ram_directory, &options.output_directory),
-        false => Spool::from_stdin(&ram_directory, Scope::Node),
-    };
-    let stdin = stdin.context("cannot copy stdin")?;
+    let stdin = repeat_during_outage(outage_timeout, || {
+        let stdin = match arguments.join {
+            true => Spool::from_running_job(&ram_directory, &options.output_directory),
+            false => Spool::from_stdin(&ram_directory, Scope::Node),
+        };
+        stdin.context("cannot copy stdin")
+    })?;
     let start_link = |address| {
         LauncherLink::start(Secret::from_bytes(&secret), address, options.failure_timeout)
     };
@@ -154,7 +161,9 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         has_stdout_failed: AtomicBool::new(false),
         own_ip: address.ip(),
         stdin: (!arguments.join).then(|| stdin.clone()),
-        events: Mutex::new(EventWriter::open_shared(options.events.as_deref())?),
+        events: Mutex::new(repeat_during_outage(outage_timeout, || {
+            EventWriter::open_shared(options.events.as_deref())
+        })?),
         host_name,
         command: options.command.clone(),
         output_directory: options.output_directory.clone(),
