@@ -54,7 +54,10 @@ pub(super) fn reduce_deadline_count(count: u32, deadline: Duration, elapsed: Dur
 
 /// Returns the delay before the next attempt after `failure_count` failed ones.
 pub(super) fn get_retry_delay(config: &JobConfig, failure_count: u32) -> Duration {
-    config.failure_timeout * (1 << failure_count.min(4)) / 16
+    // An epoch that the program's end aborts must not delay the final one by a share of a long timeout.
+    const MAX_FIRST_DELAY: Duration = Duration::from_millis(500);
+    let first_delay = MAX_FIRST_DELAY.min(config.failure_timeout / 16);
+    config.failure_timeout.min(first_delay * (1 << failure_count.min(16)))
 }
 
 /// Returns whether attempts have failed for longer than the unrecoverable timeout.
