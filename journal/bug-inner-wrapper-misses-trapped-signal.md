@@ -17,6 +17,8 @@ The supervisor signaled only the rank and the outermost process.
 It also signals each shell between the two that has a trap. Other tools are omitted, since `timeout` would give the rank
 a second copy.
 
+Signaling every shell [killed subshells](bug-stop-signal-kills-bash-subshell.md) and ksh, so those are omitted too.
+
 ## Cost
 
 Two reads in `/proc` per process between a wrapper and its rank, for each signal.

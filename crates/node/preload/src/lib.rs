@@ -19,10 +19,9 @@ pub fn get_variable(command: &Command, name: &str) -> Option<OsString> {
     configured.map_or_else(|| std::env::var_os(name), |(_, value)| value.map(Into::into))
 }
 
-/// Makes `command` preload `libraries` first, in place of those that it inherits. A list that was set for the
+/// Makes `command` preload `libraries` first, in place of the list `inherited`. A list that was set for the
 /// command alone has precedence, as `-x` of one application has under `mpiexec`.
-pub fn replace_inherited_libraries(command: &mut Command, libraries: &OsStr) {
-    let inherited = std::env::var_os(PRELOAD_VARIABLE).unwrap_or_default();
+pub fn replace_inherited_libraries(command: &mut Command, inherited: &OsStr, libraries: &OsStr) {
     let list = get_variable(command, PRELOAD_VARIABLE).unwrap_or_default();
     if let Some(added) = list.as_bytes().strip_prefix(inherited.as_bytes())
         && added.first().is_none_or(|&byte| byte == b' ')

@@ -183,7 +183,7 @@ impl ProcessManager {
     pub fn configure_rank(&mut self, rank: Rank, command: &mut Command) -> Vec<OwnedFd> {
         environment::remove_launcher_variables(command);
         if let Server::Launcher(proxies) = &self.server {
-            proxies.apply_variables(rank, command);
+            proxies.apply_variables(rank, command, &self.settings.launcher_environment_changes);
         }
         environment::configure_libraries(&self.context, rank, command);
         let descriptors = match &mut self.server {

@@ -125,7 +125,7 @@ pub(crate) fn create_signal_parts<'a>(
 /// Signals the rank, and each of its wrapper scripts that has a trap. A script without one would die.
 fn send_signal(process: &RankProcess, number: i32) {
     let rank_pid = process.get_rank_pid();
-    let inner_shells = list_inner_shells(process.pid, rank_pid);
+    let inner_shells = list_inner_shells(process.pid, rank_pid, number);
     if process.session.is_none() || process.is_connected() {
         // SAFETY: the call takes integers. It fails if the process has just exited.
         unsafe { libc::kill(rank_pid as i32, number) };

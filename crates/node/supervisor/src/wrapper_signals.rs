@@ -7,7 +7,8 @@ use crate::signals::{contains_signal, read_status};
 
 /// glibc's `SIGSETXID`, which the image runtime handles in every process of a rank.
 const SUSPENSION_SIGNAL: i32 = 33;
-const SHELL_NAMES: [&str; 8] = ["sh", "bash", "dash", "ksh", "ksh93", "zsh", "csh", "tcsh"];
+/// Other shells, such as ksh, catch signals for which they have no trap.
+const SHELL_NAMES: [&str; 3] = ["sh", "bash", "dash"];
 
 /// Sends the request `code` to the image runtime of a thread.
 pub(crate) fn send_runtime_request(pid: i32, thread_id: i32, code: i32) {
@@ -21,13 +22,17 @@ pub(crate) fn send_runtime_request(pid: i32, thread_id: i32, code: i32) {
     }
 }
 
-/// Returns the shells between the wrapper `wrapper_pid` and its descendant `rank_pid`. A tool such as `timeout`
-/// is omitted, since it would pass a second copy of a signal to the rank.
-pub(crate) fn list_inner_shells(wrapper_pid: u32, rank_pid: u32) -> Vec<u32> {
+/// Returns the shells between the wrapper `wrapper_pid` and its descendant `rank_pid` that survive
+/// [`signal_wrapper`] with `number`. A tool such as `timeout` is omitted, since it would pass a second copy to the rank.
+pub(crate) fn list_inner_shells(wrapper_pid: u32, rank_pid: u32, number: i32) -> Vec<u32> {
     let (mut shell_pids, mut pid) = (Vec::new(), rank_pid);
     while pid != wrapper_pid {
         let Some(status) = read_status(pid) else { return Vec::new() };
-        if pid != rank_pid && is_shell(pid) {
+        let is_caught = |number| contains_signal(status.sigcgt, number);
+        // A shell catches SIGINT while it waits, and every signal for `EXIT`, which only the runtime can tell.
+        let is_trap_known =
+            number != libc::SIGINT && (!is_caught(libc::SIGVTALRM) || is_caught(SUSPENSION_SIGNAL));
+        if pid != rank_pid && is_trap_known && is_script_shell(pid, status.ppid as u32) {
             shell_pids.push(pid);
         }
         pid = status.ppid as u32;
@@ -35,12 +40,17 @@ pub(crate) fn list_inner_shells(wrapper_pid: u32, rank_pid: u32) -> Vec<u32> {
     shell_pids
 }
 
-fn is_shell(pid: u32) -> bool {
-    let words = Process::new(pid as i32).and_then(|process| process.cmdline()).unwrap_or_default();
-    words
-        .first()
-        .and_then(|path| path.rsplit('/').next())
-        .is_some_and(|name| SHELL_NAMES.contains(&name))
+/// A subshell has its parent's command line, and can keep a fatal handler in place of that one's trap.
+fn is_script_shell(pid: u32, parent_pid: u32) -> bool {
+    let read_words = |pid: u32| Process::new(pid as i32).and_then(|process| process.cmdline());
+    let (Ok(words), Ok(parent_words)) = (read_words(pid), read_words(parent_pid)) else {
+        return false;
+    };
+    words != parent_words
+        && words
+            .first()
+            .and_then(|path| path.rsplit('/').next())
+            .is_some_and(|name| SHELL_NAMES.contains(&name))
 }
 
 /// Sends signal `number` to the wrapper `pid`, if that has a trap for it.

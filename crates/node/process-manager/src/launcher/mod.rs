@@ -271,16 +271,20 @@ impl Proxies {
     }
 
     /// Gives `command` the variables of the launcher in place of those that it inherits. Call it before any
-    /// default is set.
-    pub fn apply_variables(&self, rank: Rank, command: &mut Command) {
+    /// default is set. The values of `changes` count as inherited.
+    pub fn apply_variables(&self, rank: Rank, command: &mut Command, changes: &EnvironmentChanges) {
         // A removed variable describes the agent's task, and the launcher gives the rank's.
-        let explicit_variables = command.get_envs().filter(|(_, value)| value.is_some());
+        let explicit_variables = command.get_envs().filter(|&(name, value)| {
+            value.is_some() && changes.variables.get(name).map(Option::as_deref) != Some(value)
+        });
         let explicit_names = Vec::from_iter(explicit_variables.map(|(name, _)| name.to_owned()));
         for (name, value) in &self.handovers[&rank].0.variables {
             if !explicit_names.contains(name) {
                 command.env(name, value);
             } else if name == PRELOAD_VARIABLE {
-                replace_inherited_libraries(command, value);
+                let inherited =
+                    changes.variables.get(name).cloned().unwrap_or_else(|| std::env::var_os(name));
+                replace_inherited_libraries(command, &inherited.unwrap_or_default(), value);
             }
         }
     }
