@@ -35,6 +35,8 @@ const LOG_DIRECTORY: &str = "renames";
 
 /// The major and minor device number, and the inode number.
 pub type DirectoryId = (u32, u32, u64);
+/// The source and the target.
+pub type DirectoryRename = (OutputName, OutputName);
 
 struct MovedDirectory {
     name: OutputName,
@@ -71,6 +73,13 @@ pub fn get_handle_link(process_id: u32, descriptor: Option<u32>) -> PathBuf {
 fn apply_rename(name: &OutputName, source: &OutputName, target: &OutputName) -> Option<OutputName> {
     let rest = name.as_path().strip_prefix(source.as_path()).ok()?;
     OutputName::from_path(&target.as_path().join(rest))
+}
+
+/// Returns the last name of `name` if any of `renames` concerns it.
+pub fn apply_renames(name: &OutputName, renames: &[DirectoryRename]) -> Option<OutputName> {
+    renames.iter().fold(None, |new_name, (source, target)| {
+        apply_rename(new_name.as_ref().unwrap_or(name), source, target).or(new_name)
+    })
 }
 
 impl DirectoryHandles {
@@ -151,22 +160,39 @@ impl Workspace {
             }
     }
 
-    /// Applies the renames of all workers to the handles of `clients`.
-    pub fn follow_directory_renames(&mut self, clients: &Clients) -> Result<()> {
+    /// Returns the entries of the log that this worker has not applied.
+    fn read_new_renames(&self) -> Result<Vec<DirectoryRename>> {
+        let mut renames = Vec::new();
         loop {
-            let path = self.get_log_entry_path(self.directory_handles.next_index);
+            let path =
+                self.get_log_entry_path(self.directory_handles.next_index + renames.len() as u64);
             let result = nfs::use_current_entry(&path, || fs::read(&path));
             let Some(bytes) = result.tolerate(ErrorKind::NotFound).context("read", &path)? else {
-                return Ok(());
+                return Ok(renames);
             };
             let names = postcard::from_bytes(&bytes);
-            let (source, target) = names.map_err(|_| report_damage(&path, "expected two names"))?;
-            for (id, link) in self.list_held_directories(clients.values()) {
-                self.move_handle(id, &link, &source, &target)?;
-            }
-            self.held_directories.apply_rename(|name| apply_rename(name, &source, &target));
-            self.directory_handles.next_index += 1;
+            renames.push(names.map_err(|_| report_damage(&path, "expected two names"))?);
         }
+    }
+
+    /// Applies the renames of all workers to the handles of `clients`.
+    pub fn follow_directory_renames(&mut self, clients: &Clients) -> Result<()> {
+        let renames = self.read_new_renames()?;
+        if renames.is_empty() {
+            return Ok(());
+        }
+        let links = self.list_held_directories(clients.values());
+        let mut applied_count = 0;
+        let result = renames.iter().try_for_each(|(source, target)| {
+            for (&id, link) in &links {
+                self.move_handle(id, link, source, target)?;
+            }
+            applied_count += 1;
+            Ok(())
+        });
+        self.directory_handles.next_index += applied_count as u64;
+        self.rename_held_directories(&renames[..applied_count], |id| links.contains_key(id))?;
+        result
     }
 
     fn move_handle(

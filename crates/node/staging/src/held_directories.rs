@@ -21,7 +21,9 @@ use respare_publisher::error::{OutputError, Result};
 use respare_publisher::name::OutputName;
 use respare_types::{Epoch, Generation};
 
-use crate::directory_handles::{DirectoryId, find_directory_id, get_handle_link};
+use crate::directory_handles::{
+    DirectoryId, DirectoryRename, apply_renames, find_directory_id, get_handle_link,
+};
 use crate::path_calls::{is_change, is_write_open};
 use crate::timeline::Clients;
 use crate::workspace::Workspace;
@@ -57,6 +59,15 @@ struct HeldDirectory {
     has_changes: bool,
 }
 
+impl HeldDirectory {
+    /// A rename by the job publishes a new inode.
+    fn apply_renames(&mut self, renames: &[DirectoryRename]) {
+        if let Some(name) = apply_renames(&self.name, renames) {
+            (self.name, self.version.inode, self.has_job_identity) = (name, None, true);
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct HeldDirectories {
     by_id: HashMap<DirectoryId, HeldDirectory>,
@@ -76,15 +87,6 @@ impl HeldDirectories {
         }
         let held = self.by_id.get(&find_directory_id(link)?)?;
         held.is_renamed.then_some(&held.name)
-    }
-
-    /// Applies a rename by the job, which publishes a new inode. `rename` returns the new name, if any.
-    pub fn apply_rename(&mut self, rename: impl Fn(&OutputName) -> Option<OutputName>) {
-        for held in self.by_id.values_mut() {
-            if let Some(name) = rename(&held.name) {
-                (held.name, held.version.inode, held.has_job_identity) = (name, None, true);
-            }
-        }
     }
 }
 
@@ -220,32 +222,91 @@ impl Workspace {
         self.find_kernel_path_name(&search_directory(&path, inode, limits)?)
     }
 
-    /// Gives the handle `id` the name that its published directory has now. Returns `false` if a search has failed.
-    fn follow_outside_rename(&mut self, id: DirectoryId, mut limits: SearchLimits) -> Result<bool> {
-        let held = self.held_directories.by_id.get(&id).filter(|held| !held.is_lost);
-        let Some(mut held) = held.cloned() else { return Ok(true) };
-        self.complete_version(&held.name, &mut held.version)?;
-        if let Some(inode) = held.version.inode
-            && self.directory.find_published_inode(&held.name)? != Some(inode)
-        {
-            let identity = self.find_job_identity(&held.name)?;
-            let is_removed_by_job =
-                identity.map_or(held.has_job_identity, |it| it != held.version.identity);
-            limits.is_recursive &= !is_removed_by_job;
-            match self.search_new_name(&held.name, inode, limits) {
-                Some(name) if name == held.name => {}
-                Some(name) => {
-                    let old_name = held.has_changes.then_some(held.name);
-                    let outdated_name = &mut self.held_directories.outdated_name;
-                    *outdated_name = outdated_name.take().or(old_name);
-                    held = HeldDirectory { is_renamed: true, ..self.describe_directory(&name)? };
-                    held.version.inode = Some(inode);
-                }
-                None => return Ok(false),
+    /// Returns the name that the published directory of `held` has now, or `None` if a search has failed.
+    fn find_current_name(
+        &self,
+        held: &mut HeldDirectory,
+        mut limits: SearchLimits,
+    ) -> Result<Option<OutputName>> {
+        if !held.is_lost {
+            self.complete_version(&held.name, &mut held.version)?;
+            if let Some(inode) = held.version.inode
+                && self.directory.find_published_inode(&held.name)? != Some(inode)
+            {
+                let identity = self.find_job_identity(&held.name)?;
+                let is_removed_by_job =
+                    identity.map_or(held.has_job_identity, |it| it != held.version.identity);
+                limits.is_recursive &= !is_removed_by_job;
+                return Ok(self.search_new_name(&held.name, inode, limits));
             }
+        }
+        Ok(Some(held.name.clone()))
+    }
+
+    /// Gives the handle `id` the name that its published directory has now, and applies the job's unpublished
+    /// `renames` to that. Returns `false`, and changes nothing, if a search has failed.
+    fn follow_outside_rename(
+        &mut self,
+        id: DirectoryId,
+        limits: SearchLimits,
+        renames: &[DirectoryRename],
+    ) -> Result<bool> {
+        let Some(mut held) = self.held_directories.by_id.get(&id).cloned() else { return Ok(true) };
+        let Some(name) = self.find_current_name(&mut held, limits)? else { return Ok(false) };
+        if name == held.name {
+            held.apply_renames(renames);
+        } else {
+            let outdated_name = &mut self.held_directories.outdated_name;
+            *outdated_name = outdated_name.take().or(held.has_changes.then_some(held.name));
+            let (inode, job_name) = (held.version.inode, apply_renames(&name, renames));
+            held = self.describe_directory(job_name.as_ref().unwrap_or(&name))?;
+            (held.is_renamed, held.version.inode) = (true, inode.filter(|_| job_name.is_none()));
         }
         self.held_directories.by_id.insert(id, held);
         Ok(true)
+    }
+
+    /// Calls [`Self::follow_outside_rename`] for `ids`, and returns those whose search has failed.
+    fn follow_all_outside_renames(
+        &mut self,
+        mut ids: Vec<DirectoryId>,
+        renames: &[DirectoryRename],
+    ) -> Result<Vec<DirectoryId>> {
+        // All searches share one timeout, so the cheap ones come first.
+        let limits = SearchLimits::start_search();
+        for limits in [false, true].map(|is_recursive| SearchLimits { is_recursive, ..limits }) {
+            for id in std::mem::take(&mut ids) {
+                // After an outdated name, this generation seals no epoch.
+                let is_recursive =
+                    limits.is_recursive && self.held_directories.outdated_name.is_none();
+                let limits = SearchLimits { is_recursive, ..limits };
+                if !self.follow_outside_rename(id, limits, renames)? {
+                    ids.push(id);
+                }
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Applies the job's unpublished `renames`, whose names include the earlier renames of other processes. Only
+    /// the handles with `is_open` cost a search.
+    pub fn rename_held_directories(
+        &mut self,
+        renames: &[DirectoryRename],
+        is_open: impl Fn(&DirectoryId) -> bool,
+    ) -> Result<()> {
+        let (open_ids, closed_ids): (Vec<_>, Vec<_>) =
+            self.held_directories.by_id.keys().copied().partition(is_open);
+        let failed_ids = self.follow_all_outside_renames(open_ids, renames)?;
+        let by_id = &mut self.held_directories.by_id;
+        // The first has had the whole timeout, which each later rename would spend again.
+        if let Some(held) = failed_ids.first().and_then(|id| by_id.get_mut(id)) {
+            held.is_lost = true;
+        }
+        for id in failed_ids.into_iter().chain(closed_ids) {
+            by_id.entry(id).and_modify(|held| held.apply_renames(renames));
+        }
+        Ok(())
     }
 
     /// Call it before `call` is located.
@@ -260,7 +321,7 @@ impl Workspace {
             }
             let link = get_handle_link(self.journal_writer.process_id, path.base_descriptor);
             let Some(id) = find_directory_id(&link) else { continue };
-            let is_found = self.follow_outside_rename(id, SearchLimits::start_search())?;
+            let is_found = self.follow_outside_rename(id, SearchLimits::start_search(), &[])?;
             self.held_directories.by_id.entry(id).and_modify(|held| {
                 held.is_lost |= !is_found;
                 held.has_changes |= is_change(call);
@@ -272,18 +333,8 @@ impl Workspace {
     /// Fails if a seal would publish changes under the old name of a held directory.
     pub fn check_held_directories(&mut self) -> Result<()> {
         let changed = self.held_directories.by_id.iter().filter(|(_, held)| held.has_changes);
-        let mut ids = Vec::from_iter(changed.map(|(&id, _)| id));
-        // All searches share one timeout, so the cheap ones come first. A later call repeats a failed one.
-        let limits = SearchLimits::start_search();
-        for is_recursive in [false, true] {
-            for id in std::mem::take(&mut ids) {
-                if self.held_directories.outdated_name.is_none()
-                    && !self.follow_outside_rename(id, SearchLimits { is_recursive, ..limits })?
-                {
-                    ids.push(id);
-                }
-            }
-        }
+        // A later call repeats a failed search.
+        self.follow_all_outside_renames(changed.map(|(&id, _)| id).collect(), &[])?;
         let Some(name) = &self.held_directories.outdated_name else { return Ok(()) };
         Err(OutputError::Outdated(format!(
             "another process has renamed the directory {}, which has unpublished changes",
