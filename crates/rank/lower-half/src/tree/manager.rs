@@ -143,17 +143,17 @@ impl TreeManager {
         Ok(manager)
     }
 
-    /// Returns once the rank has repeated its initialization. Until then, its parent cannot report its end.
-    fn wait_for_program(&self) -> io::Result<()> {
+    /// Consumes the next request. Returns the program's wait status instead if it ends before, which a parent
+    /// among the waiting members cannot report.
+    fn wait_for_request(&self) -> io::Result<Option<i32>> {
         let timeout = PROGRAM_POLL_INTERVAL.try_into().ok();
         while poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], timeout.as_ref())? == 0 {
             let status = ProcessStatus::read(self.tree.rank_id).and_then(|it| it.wait_status);
-            if let Some(status) = status.filter(|_| !self.tree.ancestor_ids.is_empty()) {
-                send_message(&self.socket, &TreeReply::ProgramEnded(status), None)?;
-                wait_for_kill();
+            if status.is_some() && !self.tree.ancestor_ids.is_empty() {
+                return Ok(status);
             }
         }
-        receive_message::<TreeRequest>(&self.socket).map(drop)
+        receive_message::<TreeRequest>(&self.socket).map(|_| None)
     }
 
     fn restore_members(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -166,7 +166,10 @@ impl TreeManager {
             });
             require_restore(self.tree.restore_memory(tree));
         }
-        self.wait_for_program()?;
+        if let Some(status) = self.wait_for_request()? {
+            send_message(&self.socket, &TreeReply::ProgramEnded(status), None)?;
+            wait_for_kill();
+        }
         if let Some((tree, state)) = &saved {
             Agent::from_environment()?.call(Operation::WaitForFiles)?;
             let map_file = |_, _: &_, _: std::os::fd::BorrowedFd<'_>| Ok(());
@@ -193,7 +196,10 @@ impl TreeManager {
                 Err(obstacle) => (Err(obstacle), None),
             };
             send_message(&self.socket, &TreeReply::Captured(image), None)?;
-            receive_message::<TreeRequest>(&self.socket)?;
+            // The members continue, and the supervisor discards their image at the end of the connection.
+            if self.wait_for_request()?.is_some() {
+                return Ok(());
+            }
         }
     }
 
