@@ -10,7 +10,8 @@ use std::process::Command;
 
 use respare_preload::get_variable;
 use respare_rank_ipc::environment::{
-    MPI_DEFAULT_PREFIX, MPICH_THRESHOLD, REDUCTION_ORDER_VARIABLES, USER_MPICH_THRESHOLD,
+    LOCAL_WINDOW_COMPONENTS, MPI_DEFAULT_PREFIX, MPICH_THRESHOLD, REDUCTION_ORDER_VARIABLES,
+    USER_MPICH_THRESHOLD, WINDOW_COMPONENTS,
 };
 use respare_rank_ipc::tcp_interface::{
     DEFAULT_INCLUSION_VARIABLE, INCLUSION_VARIABLE, has_exclusion,
@@ -78,6 +79,8 @@ pub(crate) fn configure_libraries(context: &GenerationContext, rank: Rank, comma
         set_default(command, "OMPI_MCA_mpi_yield_when_idle", "1");
         set_default(command, "MPIR_CVAR_ENABLE_HEAVY_YIELD", "1");
     }
+    let hosts = context.exchange.get_workers().iter().map(|peer| peer.address.ip());
+    let is_one_host = hosts.filter(|host| !host.is_loopback()).collect::<HashSet<_>>().len() <= 1;
     // Fabric providers choose a device by its PCI locality. Without a device they only add delay.
     if !has_fabric_device() {
         // The program's own hwloc must see the devices.
@@ -85,11 +88,13 @@ pub(crate) fn configure_libraries(context: &GenerationContext, rank: Rank, comma
         set_default(command, "OMPI_MCA_pml", "ob1");
         set_default(command, "OMPI_MCA_btl", "^ofi,openib,uct,usnic");
         // Debian disables pt2pt, without which Open MPI 4 has no window that spans workers.
-        set_default(command, "OMPI_MCA_osc", "^ucx");
+        if get_variable(command, WINDOW_COMPONENTS).is_none() {
+            let components = "^ucx";
+            command.env(WINDOW_COMPONENTS, components);
+            command.envs(is_one_host.then_some((LOCAL_WINDOW_COMPONENTS, components)));
+        }
     }
     // Open MPI 5 finds no route between two nodes on one host through any other interface.
-    let hosts = context.exchange.get_workers().iter().map(|peer| peer.address.ip());
-    let is_one_host = hosts.filter(|host| !host.is_loopback()).collect::<HashSet<_>>().len() <= 1;
     let interface = if is_one_host { Some("lo") } else { context.interface.as_deref() };
     // Open MPI would connect to its own host through an address that several have, such as that of `docker0`.
     let interface = interface.or(context.fence.get_unambiguous_interface());

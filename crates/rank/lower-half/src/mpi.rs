@@ -6,7 +6,10 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use respare_rank_ipc::MpiLaunch;
-use respare_rank_ipc::environment::{FOREIGN_PMI_VARIABLES, MPI_DEFAULT_PREFIX, PMI_SERVER};
+use respare_rank_ipc::environment::{
+    FOREIGN_PMI_VARIABLES, LOCAL_WINDOW_COMPONENTS, MPI_DEFAULT_PREFIX, PMI_SERVER,
+    WINDOW_COMPONENTS,
+};
 
 use crate::agent_link::AgentLink;
 use crate::collectives::Communicator;
@@ -78,6 +81,19 @@ fn apply_agent_settings() {
     }
 }
 
+/// Open MPI 4's `osc/pt2pt` refuses `MPI_THREAD_MULTIPLE`, so `osc/ucx` replaces it between the workers of one host.
+/// Call it once the library is loaded, under the condition of [`apply_environment_changes`].
+fn select_threaded_window_components() {
+    // ORTE is the runtime of Open MPI up to version 4.
+    if find_symbol(c"orte_init") != 0
+        && let Some(components) = env::var_os(LOCAL_WINDOW_COMPONENTS)
+        && env::var_os(WINDOW_COMPONENTS) == Some(components)
+    {
+        // SAFETY: the caller excludes other threads.
+        unsafe { env::set_var(WINDOW_COMPONENTS, "^pt2pt") };
+    }
+}
+
 impl MpiLibrary {
     /// An error completes "rank N ...".
     pub fn start(launch: &MpiLaunch, link: &AgentLink) -> Result<Self, String> {
@@ -111,6 +127,9 @@ impl MpiLibrary {
             let query_thread: QueryThreadFunction =
                 std::mem::transmute(find_function(c"PMPI_Query_thread")?);
             let probe: ProbeFunction = std::mem::transmute(find_function(c"PMPI_Iprobe")?);
+            if launch.thread_level == Some(THREAD_MULTIPLE) {
+                select_threaded_window_components();
+            }
             let mut thread_level = 0;
             let error = match launch.thread_level {
                 Some(required_level) => init_thread(0, 0, required_level, &mut thread_level),

@@ -33,6 +33,10 @@ pub const APPLICATION_INDEX: &str = "RESPARE_APPLICATION_INDEX";
 pub const FOREIGN_PMI_VARIABLES: [&str; 2] = ["I_MPI_PMI_LIBRARY", "I_MPI_PMI"];
 /// With this prefix, a variable is a default that only the MPI library of an image sees.
 pub const MPI_DEFAULT_PREFIX: &str = "RESPARE_MPI_DEFAULT_";
+/// Selects the components that implement Open MPI's windows.
+pub const WINDOW_COMPONENTS: &str = "OMPI_MCA_osc";
+/// The agent's own value of [`WINDOW_COMPONENTS`], if all workers are on one host.
+pub const LOCAL_WINDOW_COMPONENTS: &str = "RESPARE_LOCAL_WINDOW_COMPONENTS";
 /// The inodes of the pipes from which the agent reads the rank's stdout and stderr.
 pub const STDOUT_INODE: &str = "RESPARE_STDOUT_INODE";
 pub const STDERR_INODE: &str = "RESPARE_STDERR_INODE";
