@@ -9,6 +9,7 @@ mod audit;
 mod held_files;
 mod restart_pointers;
 mod rollback;
+mod stdout_duplicates;
 
 use std::fs::{self, File};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -22,6 +23,7 @@ pub use self::append_file::AppendFile;
 use self::audit::Audit;
 pub use self::held_files::{encode_changed_names, number_initial_files};
 pub use self::restart_pointers::{PointerState, WriterChange};
+use self::stdout_duplicates::SuspendedDuplicates;
 use crate::protocol::LAUNCH_DIRECTORY_VARIABLE;
 use crate::symbols::{find_function, find_symbol};
 use crate::{OutputClient, OutputMode, StdoutFlusher};
@@ -49,6 +51,7 @@ pub struct RegionsOutput {
     suspended_stdout: Option<OwnedFd>,
     /// The program's stderr, while descriptor 2 leads to the agent's pipe for stdout, or to `/dev/null`.
     suspended_stderr: Option<OwnedFd>,
+    suspended_duplicates: Option<SuspendedDuplicates>,
 }
 
 impl RegionsOutput {
@@ -84,6 +87,7 @@ impl RegionsOutput {
             restored_names: Vec::new(),
             suspended_stdout: None,
             suspended_stderr: None,
+            suspended_duplicates: None,
         })
     }
 
@@ -134,6 +138,9 @@ impl RegionsOutput {
         self.flusher.flush_stdout()?;
         // The pipe does not tell a wrapper's bytes from the writer's, so those must not enter it.
         let has_running_wrapper = self.client.has_running_wrapper();
+        self.suspended_duplicates = has_running_wrapper
+            .then(|| SuspendedDuplicates::suspend_descriptors(self.client.get_descriptor()))
+            .transpose()?;
         let pipe_path = format!("/proc/self/fd/{}", self.client.get_descriptor().as_raw_fd());
         let read_target = |number| fs::read_link(format!("/proc/self/fd/{number}")).ok();
         let is_suspended = |number| {
@@ -159,6 +166,10 @@ impl RegionsOutput {
         self.flusher.flush_stdout()?;
         self.suspended_stdout.take().map(rustix::stdio::dup2_stdout).transpose()?;
         self.suspended_stderr.take().map(rustix::stdio::dup2_stderr).transpose()?;
+        self.suspended_duplicates
+            .take()
+            .map(SuspendedDuplicates::resume_descriptors)
+            .transpose()?;
         if self.client.has_running_wrapper() {
             self.client.keep_stdout();
         }
