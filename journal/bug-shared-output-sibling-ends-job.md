@@ -21,7 +21,7 @@ such files at the cut was rejected: it loses the older content of a file that is
 writes by name. After a rename between a sibling and a `CREATE`, that path stands for its name too.
 
 Left: a file whose name contains that of an `APPEND` path is still adopted at the cut, so beside a shared one it ends the
-job. Under `mpiexec` such a file is lost. With `--no-stage-relative-paths` the agent sees no call, and the refusal remains.
+job. For `mpiexec`, see bug-append-sibling-is-lost-outside-respare.md. With `--no-stage-relative-paths` the agent sees no call, and the refusal remains.
 
 ## Cost
 

@@ -10,6 +10,7 @@
 //! The C and Fortran interfaces are built on [`raw`].
 
 mod agent_link;
+mod append_siblings;
 mod deferred_signals;
 mod error;
 mod image_rank;

@@ -9,6 +9,7 @@ use std::sync::{Mutex, PoisonError};
 pub use respare_output_client::OutputMode;
 use respare_output_client::name::check_output_name;
 
+use crate::append_siblings::PrivateAppends;
 use crate::protected::ProtectedRank;
 use crate::shared_appends::{SharedAppends, append_and_remove};
 use crate::shared_creations::{SharedCreations, is_unsupported, truncate_older_file};
@@ -33,7 +34,7 @@ extern "C" fn close_deferred_output() {
 pub(crate) struct UnprotectedOutput {
     /// The requests since the last checkpoint call: name, mode and path.
     requests: Vec<(PathBuf, OutputMode, PathBuf)>,
-    append_count: u64,
+    private_appends: PrivateAppends,
     call_count: u64,
     shared_appends: Vec<SharedAppends>,
     /// The rank and the rank count in `MPI_COMM_WORLD`, if the program has one.
@@ -56,13 +57,17 @@ impl UnprotectedOutput {
         let (rank, rank_count) = self.mpi_membership.unwrap_or((0, 1));
         let result =
             self.shared_appends.iter_mut().try_for_each(|it| it.finish_step(rank, rank_count));
-        result.and_then(|()| self.finish_requests(|_| true)).map_err(Error::wrap_io(APPEND_ACTION))
+        result
+            .and_then(|()| self.finish_requests(|_| true))
+            .and_then(|()| self.private_appends.finish_siblings(false))
+            .map_err(Error::wrap_io(APPEND_ACTION))
     }
 
     /// Like [`Self::finish_step`], at the end of the program.
     pub fn finish(&mut self) -> Result<()> {
         self.finish_step()?;
         let result = self.shared_appends.iter().try_for_each(SharedAppends::finish_writing);
+        let result = result.and_then(|()| self.private_appends.finish_siblings(true));
         result.map_err(Error::wrap_io(APPEND_ACTION))?;
         let output = std::mem::take(self);
         if !output.is_mpi_active {
@@ -122,8 +127,7 @@ impl UnprotectedOutput {
             return Ok(name.into());
         }
         let path = if mode == OutputMode::Append {
-            self.append_count += 1;
-            name.with_file_name(format!(".respare-{}-{}", process::id(), self.append_count))
+            self.private_appends.create_path(name)?
         } else {
             self.finish_requests(|other| other == name)?;
             name.into()

@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use crate::append_siblings::append_siblings;
 use crate::shared_directory::{SharedDirectory, try_lock};
 
 /// Has the start and the end in the file of the records that are appended and still kept.
@@ -60,6 +61,17 @@ fn list_pending_records(directory: &Path, name: &Path, last_call: u64) -> io::Re
     Ok(calls.iter().map(|call| directory.join(call.to_string())).collect())
 }
 
+/// Adds the files beside the records up to `last_call` to their names.
+fn append_record_siblings(directory: &Path, name: &Path, last_call: u64) -> io::Result<()> {
+    let result = append_siblings(directory, |file_name| {
+        let digit_count = file_name.iter().take_while(|byte| byte.is_ascii_digit()).count();
+        let (digits, extension) = file_name.split_at(digit_count);
+        let call = str::from_utf8(digits).ok()?.parse::<u64>().ok()?;
+        (call <= last_call).then_some((call, name, extension))
+    });
+    result.map(drop)
+}
+
 impl SharedAppends {
     pub fn open(name: &Path) -> io::Result<Self> {
         let file_name =
@@ -94,6 +106,7 @@ impl SharedAppends {
             Ok(Some(())) => {
                 let records = list_pending_records(&self.directory.path, &self.name, call)?;
                 records.iter().try_for_each(|path| append_and_remove(path, &self.name))?;
+                append_record_siblings(&self.directory.path, &self.name, call)?;
                 fs::remove_dir_all(claimed)
             }
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
@@ -124,6 +137,7 @@ impl SharedAppends {
 
     pub fn close(self) -> io::Result<()> {
         drop(self.writer_lock);
-        self.directory.close()
+        // Until the last rank closes it, another can still write a sibling.
+        self.directory.close_with(|path| append_record_siblings(path, &self.name, u64::MAX))
     }
 }

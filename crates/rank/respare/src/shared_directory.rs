@@ -42,9 +42,15 @@ impl SharedDirectory {
 
     /// The last rank removes the directory.
     pub fn close(self) -> io::Result<()> {
+        self.close_with(|_| Ok(()))
+    }
+
+    /// Like [`Self::close`]. The last rank first calls `save_files` with the directory's path.
+    pub fn close_with(self, save_files: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
         self.lock.unlock()?;
         let lock_path = self.path.join(LOCK_NAME);
         if try_lock(&self.lock)? && fs::exists(&lock_path)? {
+            save_files(&self.path)?;
             fs::remove_file(lock_path)?;
             // On NFS, the lock stays in the directory until every rank has closed it.
             drop(self.lock);
