@@ -31,13 +31,13 @@ static void run_late_library(void) {
 }
 
 /* The first call through the late library is one that reads a field of a group, and no lookup
- * uses the library's handle. */
+ * uses the library's handle or RTLD_DEFAULT. */
 static void run_late_library_first_call(void) {
     MPI_Group world;
     MPI_Comm_group(MPI_COMM_WORLD, &world);
     MPI_Fint group = MPI_Group_c2f(world), one = 1, result, error;
     CHECK(dlopen("libmpi_mpifh.so.40", RTLD_NOW | RTLD_GLOBAL));
-    ((binding)dlsym(RTLD_DEFAULT, "mpi_group_incl_"))(&group, &one, &rank, &result, &error);
+    ((binding)dlsym(RTLD_NEXT, "mpi_group_incl_"))(&group, &one, &rank, &result, &error);
 }
 
 /* Intel's compiler passes the two TYPE(C_PTR) arguments of a user operation by reference. */

@@ -51,7 +51,7 @@ unsafe extern "C" fn find_libc_interposer(handle: *mut c_void, name: *const c_ch
 
 unsafe extern "C" fn select_function(handle: *mut c_void, name: *const c_char) -> LookupFunction {
     // A program looks up the entry of a plugin before it runs the plugin's Fortran code.
-    if ![libc::RTLD_DEFAULT, libc::RTLD_NEXT].contains(&handle) {
+    if handle != libc::RTLD_NEXT {
         crate::fortran::try_find_fortran_library();
     }
     // SAFETY: `dlsym` takes a C string.
