@@ -1,0 +1,25 @@
+/* Rank 0 completes an access epoch before the first checkpoint, and rank 1 waits for it after the last. */
+#include "model.h"
+
+int main(int argc, char **argv) {
+    MPI_Group world, peer;
+    MPI_Win window;
+    int *slot;
+    initialize_model(argc, argv);
+    restore_model();
+    MPI_Win_allocate(sizeof(int), sizeof(int), MPI_INFO_NULL, MPI_COMM_WORLD, &slot, &window);
+    MPI_Comm_group(MPI_COMM_WORLD, &world);
+    MPI_Group_incl(world, 1, &(int){1 - rank}, &peer);
+    if (rank == 0) {
+        MPI_Win_start(peer, 0, window);
+        MPI_Put(&rank_count, 1, MPI_INT, 1, 0, 1, MPI_INT, window);
+        MPI_Win_complete(window);
+    } else {
+        MPI_Win_post(peer, 0, window);
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
+    for (; step < 40; step++) checkpoint_model(), advance_model();
+    if (rank == 1) MPI_Win_wait(window);
+    MPI_Win_free(&window);
+    return finalize_model();
+}

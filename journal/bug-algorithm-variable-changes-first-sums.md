@@ -1,0 +1,22 @@
+# A variable that selects MPICH's algorithm changes the first sums
+
+## Found by
+
+Journal; reproduced by a developer.
+
+## Symptom
+
+With images, 5 ranks of MPICH 5 on one node and `MPIR_CVAR_ALLREDUCE_COMPOSITION=1`, the third and fourth sums differ from `mpiexec` in their last bits.
+`MPIR_CVAR_ALLREDUCE_POSIX_INTRA_ALGORITHM=release_gather` and `MPIR_CVAR_ALLREDUCE_DEVICE_COLLECTIVE=0` gave equal bits.
+
+## Cause
+
+`call_history.rs` follows only the default selection; see [reduction-order.md](reduction-order.md).
+
+## Fix
+
+Open. Each variable and each tuning file would need its own model of the counters.
+
+## Test
+
+Case `algorithm-variable-changes-first-sums`.
