@@ -11,7 +11,8 @@ have the new content; under respare the job ends with status 2.
 The staged name has a copy. [The earlier fix](bug-moved-temporary-hard-link-split.md) stops the job before a write would reach only one name.
 
 ## Fix
-The moved name joins a group with the names that the search finds; see [bug-write-to-own-hard-link-ends-job.md](bug-write-to-own-hard-link-ends-job.md).
+Open. One attempt was undone: it redirected the staged name to the temporary one, which lost the write if that name vanished
+([bug-lost-temporary-link-discards-writes.md](bug-lost-temporary-link-discards-writes.md)).
 
 ## Test
-The case `write-to-moved-hard-link-ends-job`. It is the form that `moved-temporary-hard-link-split` had before 21531aa5.
+The case `write-to-moved-hard-link-ends-job`, which is expected to fail. It is the form that `moved-temporary-hard-link-split` had before 21531aa5.

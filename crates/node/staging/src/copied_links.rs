@@ -34,8 +34,6 @@ use respare_publisher::record::Change;
 use respare_publisher::revision::Revision;
 
 use self::holders::has_had_holder;
-use crate::append_log::may_open_input;
-use crate::hard_links::is_file_change;
 use crate::held_orphans::is_open_for_writing;
 use crate::location::{LocatedCall, Location};
 use crate::path_calls::is_write_open;
@@ -241,9 +239,9 @@ impl Workspace {
             Some(_) => self.add_known_state(&group, &link.metadata),
             // No open precedes the next write. The call cannot be repeated, so another worker's election counts.
             None if is_open_for_writing(&file.path, &[self.journal_writer.process_id])? => {
-                match self.elect_holder(&Member { file, group, is_written: false }, false) {
+                match self.elect_holder(&Member { file, group, is_written: false }) {
                     Err(OutputError::Locked) => Ok(()),
-                    result => result.map(drop),
+                    result => result,
                 }
             }
             None => Ok(()),
@@ -302,11 +300,13 @@ impl Workspace {
         let is_unstaged = |location: &Location| location.get_name().is_none();
         let source = source.as_ref().map(|it| &it.location);
         let is_relevant = match call {
-            PathCall::Open { .. } => {
+            PathCall::Open { .. } | PathCall::ChangeAttributes { .. } => {
                 is_unstaged(&target.location)
                     || target.entry.as_ref().is_some_and(|entry| entry.metadata.is_file())
             }
-            PathCall::ChangeAttributes { .. } => is_unstaged(&target.location),
+            PathCall::Inspect { .. } => {
+                target.entry.as_ref().is_some_and(|it| it.metadata.is_file())
+            }
             PathCall::Rename { .. } | PathCall::RemoveFile { .. } | PathCall::Link { .. } => true,
             _ => false,
         };
@@ -337,12 +337,12 @@ impl Workspace {
                 member => Ok(member),
             }
         };
-        if let PathCall::Open { .. } | PathCall::ChangeAttributes { .. } = call {
+        if let PathCall::Open { .. }
+        | PathCall::ChangeAttributes { .. }
+        | PathCall::Inspect { .. } = call
+        {
             let Some(member) = find_member(self, &target.location)? else { return Ok(()) };
-            // `follow_copied_link` does so for a staged name.
-            if member.file.layer.is_none() && is_file_change(call) == Some(true) {
-                self.elect_holder(&member, may_open_input(call))?;
-            }
+            self.prepare_member(call, &member)?;
             let PathCall::Open { flags, .. } = *call else { return Ok(()) };
             return self.check_open(&member, flags as i32);
         }
@@ -466,7 +466,7 @@ impl Workspace {
             };
         }
         let is_writable = is_open_for_writing(path, &[self.journal_writer.process_id])?;
-        // The readers of a holder can have opened it by any name.
+        // A reader of the holder follows the writes to the remaining name.
         let is_holder = self.is_group_holder(member)?;
         let is_open = is_writable || is_holder && self.is_entry_open(&member.file.to_entry())?;
         if !is_open {
@@ -560,7 +560,8 @@ impl Workspace {
     }
 
     /// Only with `is_sealing` is no rename in progress, so that an absent name can leave the group.
-    fn check_member(&self, Member { file, group, .. }: &Member, is_sealing: bool) -> Result<()> {
+    fn check_member(&self, member: &Member, is_sealing: bool) -> Result<()> {
+        let Member { file, group, is_written } = member;
         // The steps that a rollback repeats need the names that they have removed since.
         let may_remove = is_sealing && !has_had_holder(group)?;
         // A rank continues to write an unstaged holder after its cut.
@@ -569,6 +570,13 @@ impl Workspace {
         for marker in list_directory(group)? {
             let is_skipped = marker.ends_with(file.get_marker_name())
                 || skips_unstaged && read_marker(&marker)?.is_some_and(|it| it.is_absolute());
+            // The seal of that name checks a write by the job. Any other is the user's edit.
+            let is_skipped = is_skipped
+                || is_sealing
+                    && !is_written
+                    && self
+                        .find_member(self.find_marked_member(&marker)?)?
+                        .is_some_and(|it| it.is_written);
             if !is_skipped && !self.compare_members(file, &marker)? && may_remove {
                 self.remove_member_markers(group, marker.file_name().unwrap_or_default().as_ref())?;
             }

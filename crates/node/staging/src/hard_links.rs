@@ -99,7 +99,6 @@ impl Workspace {
 
     /// Redirects `target`, that of `call`, to the holder of its file.
     pub fn follow_hard_link(&self, call: &PathCall, target: &mut ResolvedPath) -> Result<()> {
-        is_file_change(call).map_or(Ok(()), |it| self.follow_copied_link(call, it, target))?;
         let (Some(is_change), Location::Staged { name, .. }, Some(entry)) =
             (is_file_change(call), &mut target.location, &mut target.entry)
         else {

@@ -16,8 +16,11 @@ compare_launchers("read", SETUP, f"{RENAME}\n0 open 1 result +\nawait 1\nwait 40
 if IS_CONTROL:
     compare_launchers("write", SETUP, f"{RENAME}\n{WRITE}")
 else:
-    compare_launchers("write", SETUP, f"{RENAME}\nawait 1\n{WRITE}", actions=[("stdout", "true", "kill")],
-                      options=["--parity", "1", "--spares", "1"])
+    lines, stderr = run_job(work_directory / "write", True, SETUP, f"{RENAME}\nawait 1\n{WRITE}", [("stdout", "true", "kill")],
+                            "100ms", ["--parity", "1", "--spares", "1"], None)
+    if lines[0] != "exit status 2" or "the other name would miss the write" not in stderr:
+        print("write: WRONG:", *lines, stderr, sep="\n")
+        mismatch_labels.append("write")
     # The search for the other name does not reach its directory.
     DISTANT_SETUP = f"mkdir -p {DIRECTORY}/a {DIRECTORY}/b; echo old > {DIRECTORY}/a/first; ln {DIRECTORY}/a/first {DIRECTORY}/b/second"
     DISTANT_RENAME = f"0 rename {DIRECTORY}/a/first result"

@@ -25,7 +25,6 @@ compare_launchers("equal", "echo old > input", """
     1 put previous wa 0 10 5""", actions=ACTIONS, options=OPTIONS)
 
 WRITES = {
-    "temporary": ("0 link log ../log\n0 put log wa 0 10 2", []),
     "truncated": ("0 link log other\n0 truncate log 1", []),
     "removed": ("0 link log other\n0 put log wa 0 10 2\n1 unlink log", []),
     "restored": ("0 link log other\n1 rename other last\nawait 1\n0 rename log first\n1 put last wa 0 10 2", ACTIONS),
@@ -33,12 +32,15 @@ WRITES = {
 for label, (operations, actions) in {} if IS_CONTROL else WRITES.items():
     compare_launchers(label, "echo old > log", operations, actions, "100ms" if actions else "never", OPTIONS)
 
-# No name can have the content for the others if several are open before the first write.
-if not IS_CONTROL:
-    root = work_directory / "open"
-    operations = "0 link log other\n0 open 0 log r\n0 open 1 other r\n0 put other wa 0 10 2"
+# A temporary name, or one that is open, cannot get a copy of the write.
+DIVERGING_OPERATIONS = {
+    "temporary": "0 link log ../log\n0 put log wa 0 10 2",
+    "open": "0 link log other\n0 open 0 log r\n0 put other wa 0 10 2",
+}
+for label, operations in {} if IS_CONTROL else DIVERGING_OPERATIONS.items():
+    root = work_directory / label
     lines, stderr = run_job(root, True, "echo old > log", operations, [], "never", OPTIONS, None)
     contents = {path.read_text() for path in (root / "tree").glob("run/[a-z]*")}
     actual = [lines[0], f"names the cause: {'after it had made the hard link' in stderr}", f"published: {contents}"]
-    report_comparison("open", ["exit status 1", "names the cause: True", "published: {'old\\n'}"], actual, stderr)
+    report_comparison(label, ["exit status 1", "names the cause: True", "published: {'old\\n'}"], actual, stderr)
 exit_with_result()

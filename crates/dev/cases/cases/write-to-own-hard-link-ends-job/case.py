@@ -13,25 +13,26 @@ OPERATIONS = f"""
     0 open 0 log wca
     0 link log log.link
     0 write 0 10 4
-    1 get log.link
     0 put {SCRATCH}/work wc 0 10 5
     0 open 1 {SCRATCH}/work wa
     0 link {SCRATCH}/work result
     0 write 1 10 6
-    1 get result
     0 link {SCRATCH}/existing kept
     1 link table {SCRATCH}/table
     await 1
     0 write 0 10 7
     0 write 1 10 8
     1 put first wt 0 5 9
-    0 put kept wa 0 10 10
-    1 put table wa 0 10 11
-    1 get {SCRATCH}/table
+    0 put {SCRATCH}/existing wa 0 10 10
+    1 put {SCRATCH}/table wa 0 10 11
+    1 get table
     0 close 1
+    1 get result
     0 unlink {SCRATCH}/work
     await 2
     0 write 0 10 12
+    0 close 0
+    1 get log.link
     0 rename second third
     0 put third wa 0 10 13
     1 get first

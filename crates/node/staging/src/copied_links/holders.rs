@@ -1,8 +1,8 @@
-//! Gives the names of a group one content. From the first change on, all opens lead to one member, the *holder*.
-//! The other staged members, its *mirrors*, get its content before each seal and each change of the group's names.
+//! Gives the names of a group one content. The member that the program changes becomes the *holder*. The other staged
+//! members, its *mirrors*, get its content before each seal and before any call on another name of the group.
 //!
-//! An unstaged member is always the holder, since the agent does not see all reads of it. A group gets none if a
-//! mirror would be open or has another writer; the checks of the parent module then end the job at a difference.
+//! No call is redirected, and no unstaged file is a mirror. A group gets no holder if a mirror would be open or has
+//! another writer; the checks of the parent module then end the job at a difference.
 //!
 //! ```text
 //! copied-links/group-G.states/STATE      each state of a mirror that is known to have no write of its own
@@ -10,6 +10,7 @@
 //! ```
 
 use std::fs::Metadata;
+use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -24,11 +25,13 @@ use respare_publisher::journal::EventKind;
 use respare_publisher::name::OutputName;
 use respare_publisher::order::NameEvent;
 use respare_publisher::other_writers::has_holder;
+use respare_publisher::revision::Revision;
 
 use super::{DIRECTORY_NAME, Member, NamedFile, WRITTEN_EXTENSION, report_missed_write};
 use crate::append_log::may_open_input;
+use crate::hard_links::is_file_change;
 use crate::held_orphans::is_open_for_writing;
-use crate::location::{Location, Policy, ResolvedPath};
+use crate::location::Location;
 use crate::name_locks::{hold_lock, hold_name_lock};
 use crate::read_only_directories::replace_working_copy;
 use crate::readers::{compare_files, tolerate_exit};
@@ -60,6 +63,11 @@ pub(super) fn has_had_holder(group: &Path) -> Result<bool> {
 fn have_equal_content(left: &NamedFile, right: &NamedFile) -> Result<bool> {
     Ok(left.metadata.len() == right.metadata.len()
         && compare_files(&left.path, &right.path).context("read", &left.path)?)
+}
+
+/// Another worker can rename a member, or evict its working copy, after its lookup.
+fn repeat_after_rename(error: OutputError) -> OutputError {
+    if error.get_io_kind() == Some(ErrorKind::NotFound) { OutputError::Locked } else { error }
 }
 
 /// A write through a mapping need not change the file's times.
@@ -99,13 +107,24 @@ impl Workspace {
         self.root.join(DIRECTORY_NAME).join(group.file_name().unwrap_or_default())
     }
 
-    /// Another process can have replaced a holder that has no working copy.
+    /// Another process can have replaced the holder, whose working copy is then that of an unknown file.
     pub(super) fn find_group_holder(&self, group: &Path) -> Result<Option<NamedFile>> {
         let Some(name) = read_marker(&self.get_holder_marker_path(group))? else { return Ok(None) };
         let Some(file) = self.find_marked_member(&group.join(name))? else { return Ok(None) };
-        let is_valid =
-            matches!(file.layer, None | Some(Layer::Staged)) || has_known_state(group, &file)?;
+        let is_valid = match file.layer {
+            None => true,
+            _ if has_known_state(group, &file)? => true,
+            Some(Layer::Staged) => self.find_lower(&file.name)?.is_none_or(|lower| {
+                !Revision::from_metadata(&lower.metadata).matches(&file.metadata)
+                    || self.is_lower_known(group, &lower)
+            }),
+            Some(_) => false,
+        };
         Ok(is_valid.then_some(file))
+    }
+
+    fn is_lower_known(&self, group: &Path, lower: &Entry) -> bool {
+        get_state_path(group, &lower.metadata).is_symlink()
     }
 
     pub(super) fn is_group_holder(&self, Member { file, group, .. }: &Member) -> Result<bool> {
@@ -173,8 +192,8 @@ impl Workspace {
         self.set_group_holder(&group, &holder)
     }
 
-    /// Returns the member that can become the holder before a change of `member`.
-    fn select_holder(&self, member: &Member, may_be_input: bool) -> Result<Option<NamedFile>> {
+    /// Returns `member` if it can become the holder.
+    fn select_holder(&self, member: &Member) -> Result<Option<NamedFile>> {
         let group = &member.group;
         self.restore_unstaged_members(group)?;
         let files = self.list_members(group)?.into_iter().map(|it| it.file);
@@ -203,15 +222,16 @@ impl Workspace {
         }
         let own_index = staged.iter().position(|it| it.is_same_member(&member.file));
         let holder = match (unstaged.pop(), &open_indices[..], own_index) {
-            // Each cut would copy an input that Fortran only reads.
-            (Some(file), [], _)
-                if !(may_be_input && own_index.is_some())
+            (Some(file), [], None)
+                if file.is_same_member(&member.file)
                     && unstaged.iter().all(|other| other.is_same_member(&file))
                     && self.is_saved_by_image(&file)? =>
             {
                 file
             }
-            (None, &[index], _) | (None, [], Some(index)) => staged.swap_remove(index),
+            (None, _, Some(index)) if open_indices.iter().all(|&it| it == index) => {
+                staged.swap_remove(index)
+            }
             _ => return Ok(None),
         };
         let Some(mirror) = staged.first() else { return Ok(None) };
@@ -227,70 +247,43 @@ impl Workspace {
         self.add_known_state(group, &mirror.metadata).map(|()| Some(holder))
     }
 
-    /// Returns the holder of the group of `member`, which is about to change. It chooses one if possible.
-    pub(super) fn elect_holder(
-        &self,
-        member: &Member,
-        may_be_input: bool,
-    ) -> Result<Option<NamedFile>> {
+    /// Makes `member`, which is about to change, the holder of its group if possible.
+    pub(super) fn elect_holder(&self, member: &Member) -> Result<()> {
         let group = &member.group;
-        if let Some(holder) = self.find_group_holder(group)? {
-            if holder.layer.is_none() && !self.initialization.is_caller_imaged {
-                return self.remove_group_holder(group).map(|()| None);
-            }
-            self.watch_group(group);
-            return Ok(Some(holder));
-        }
         hold_lock(self, &self.get_holder_marker_path(group).with_extension("lock"), |_| {
             let holder = match self.find_group_holder(group)? {
-                None => self.select_holder(member, may_be_input)?,
-                holder => holder,
+                None => self.select_holder(member).map_err(repeat_after_rename)?,
+                Some(holder) if holder.is_same_member(&member.file) => Some(holder)
+                    .filter(|it| it.layer.is_some() || self.initialization.is_caller_imaged),
+                Some(_) => return Err(OutputError::Locked),
             };
-            holder.iter().try_for_each(|holder| self.set_group_holder(group, holder))?;
-            Ok(holder)
+            match holder {
+                Some(holder) => self.set_group_holder(group, &holder),
+                None => self.remove_group_holder(group),
+            }
         })
     }
 
-    /// Redirects the staged `target` of `call`, which can change it if `is_change`, to the holder of its group.
-    pub fn follow_copied_link(
-        &self,
-        call: &PathCall,
-        is_change: bool,
-        target: &mut ResolvedPath,
-    ) -> Result<()> {
-        let directory =
-            if is_change { self.get_copied_links_path() } else { self.root.join(DIRECTORY_NAME) };
-        if target.entry.as_ref().is_none_or(|entry| !entry.metadata.is_file())
-            || find_metadata(&directory)?.is_none()
-        {
-            return Ok(());
-        }
-        let Some(member) = self.find_member(self.find_named_file(&target.location)?)? else {
-            return Ok(());
-        };
-        // Another process can have replaced the published file of a mirror.
-        if !self.initialization.is_repeating
-            && self.refresh_entry(&member.file.name, target.entry.as_ref(), false)?
-        {
+    /// Runs before `call` uses the file of `member`. Fails with [`OutputError::Locked`] after an update of the
+    /// mirrors, so that the call is located again.
+    pub(super) fn prepare_member(&mut self, call: &PathCall, member: &Member) -> Result<()> {
+        let holder = self.find_group_holder(&member.group)?;
+        if let Some(holder) = holder.as_ref().filter(|it| !it.is_same_member(&member.file)) {
+            if matches!(call, PathCall::Inspect { .. })
+                && format_state(&holder.metadata) == format_state(&member.file.metadata)
+            {
+                return Ok(());
+            }
+            // A descriptor of the mirror would miss the holder's next write.
+            self.update_mirrors(&member.group)?;
+            self.remove_group_holder(&member.group)?;
             return Err(OutputError::Locked);
         }
-        let holder = match is_change {
-            true => self.elect_holder(&member, may_open_input(call))?,
-            false => self.find_group_holder(&member.group)?,
-        };
-        let Some(holder) = holder.filter(|it| !it.is_same_member(&member.file)) else {
-            return Ok(());
-        };
-        if !has_known_state(&member.group, &member.file)? {
-            return Ok(());
-        } else if holder.layer.is_none() {
-            (target.entry, target.is_redirected) = (None, true);
-            target.location = Location::Unstaged(holder.path, Policy::Temporary);
-        } else {
-            target.entry = self.find_current_entry(&holder.name)?;
-            target.location = Location::Staged { name: holder.name, is_in_output_directory: false };
+        // Fortran opens even its inputs for writing, and each election can compare all members.
+        match is_file_change(call) == Some(true) && (holder.is_some() || !may_open_input(call)) {
+            true => self.elect_holder(member),
+            false => Ok(()),
         }
-        Ok(())
     }
 
     /// Gives the staged `mirror` the state of `holder`. Fails if it misses a write because it is open, or has one of its own.
@@ -336,7 +329,7 @@ impl Workspace {
         if read_marker(&marker)?.is_none() {
             return Ok(());
         }
-        hold_lock(self, &marker.with_extension("lock"), |this| {
+        let result = hold_lock(self, &marker.with_extension("lock"), |this| {
             if let Some(holder) = this.find_group_holder(group)? {
                 flush_writes(&holder.path)?;
             }
@@ -349,7 +342,8 @@ impl Workspace {
                 }
             }
             this.add_known_state(group, &holder.metadata)
-        })
+        });
+        result.map_err(repeat_after_rename)
     }
 
     fn update_mirrors_after_lock(&mut self, group: &Path) -> Result<()> {
