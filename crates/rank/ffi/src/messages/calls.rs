@@ -296,7 +296,9 @@ pub(super) unsafe fn intercept_call(
     } else if is_nested {
         call.record(operation)
     } else {
-        rank_library::raw::report_mpi_call(has_pointer_handles, || call.record(operation))
+        rank_library::raw::report_mpi_call(has_pointer_handles, || {
+            call.record(operation).map(|()| call.has_progressed(operation))
+        })
     };
     CURRENT_KEY.set(outer_key);
     result.err().unwrap_or(0)
@@ -620,6 +622,20 @@ impl Call {
         flag.is_none_or(|flag| self.read_integer(flag, 0) != 0)
     }
 
+    /// Returns whether this call, which has succeeded, was more than a poll without a result.
+    fn has_progressed(&self, operation: Operation) -> bool {
+        use Operation::*;
+        match operation {
+            CompleteAll { flag, .. } | Match { flag } | CloseEpoch { flag, .. } => {
+                self.is_flag_set(flag)
+            }
+            // `MPI_Waitany` lacks the flag of `MPI_Testany`.
+            CompleteAny => self.is_flag_set((self.last == 4).then_some(3)),
+            CompleteSome => self.read_integer(2, 0) != 0,
+            _ => true,
+        }
+    }
+
     fn record_completions(&mut self, operation: Operation, is_array: bool) -> Result<(), c_int> {
         let receives: Vec<_> = {
             let ledger = lock_ledger();
@@ -646,7 +662,7 @@ impl Call {
         }
         // `MPI_UNDEFINED` is negative. A status has the position of its index in this list.
         let completed_indexes: Vec<c_int> = match operation {
-            Operation::CompleteAll { flag, .. } if self.is_flag_set(flag) => {
+            Operation::CompleteAll { flag, .. } if has_status_errors || self.is_flag_set(flag) => {
                 (0..receives.len() as c_int).collect()
             }
             Operation::CompleteAny => vec![self.read_integer(2, 0)],
