@@ -63,7 +63,7 @@ enum Command {
     Tail(monitor::TailArguments),
     /// Print or serve the Prometheus metrics of a running job.
     Metrics(monitor::MetricsArguments),
-    /// Move a node's work to a spare, with no lost work, so that the node can be serviced.
+    /// Move a node's work to a spare, with one restart of the ranks, so that it can be serviced.
     Drain(monitor::DrainArguments),
     /// Ask the program of a running job to write its own restart and stop.
     Stop(monitor::StopArguments),

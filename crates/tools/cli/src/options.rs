@@ -59,7 +59,7 @@ pub enum ModeOption {
     Auto,
     /// Ranks copy their state and continue; a worker holds 3 copies.
     Background,
-    /// Ranks wait for the encoding; a worker holds 2 copies.
+    /// Ranks wait for the encoding; a worker holds 2 copies, or less if the state packs.
     Blocking,
 }
 
@@ -104,8 +104,8 @@ pub struct JobOptions {
     /// The silence after which a node is fenced.
     #[arg(long, value_name = "D", default_value = "2s", value_parser = parse_duration)]
     pub failure_timeout: Duration,
-    /// How long to wait for unreachable nodes, a network or the file system [default: 30m, and 120s
-    /// for the agents at the start].
+    /// How long to wait for unreachable nodes, a network or a file system that returns errors
+    /// [default: 30m, and 120s for the agents at the start].
     #[arg(long, value_name = "D", value_parser = parse_duration)]
     unrecoverable_timeout: Option<Duration>,
     /// Drain a node whose processors or link are slower than the others' for this long, or `never`.
