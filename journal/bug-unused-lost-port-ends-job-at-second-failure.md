@@ -26,7 +26,7 @@ the outage's first generation. By the code, a node's replacement during the outa
 
 A killed rank ends the outage if the ranks have completed a restart during it, and the job rolls back at once. Ending the outage at the
 restart itself was rejected: MPI connects lazily, so a real outage would start again, with a new timeout each time.
-For that reason a second *crash* before the next saved step still waits for the network; docs/known-issues.md lists it.
+A second *crash* is [another bug](bug-unused-lost-port-ends-job-at-second-crash.md).
 
 ## Test
 

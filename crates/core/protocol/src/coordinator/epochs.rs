@@ -127,8 +127,12 @@ impl Coordinator {
         if idle_time < get_refusal_delay(state) {
             return None;
         }
+        // A newly saved step ends that outage, in which no further crash gets a rollback.
+        let can_end_outage =
+            state.has_restarted_without_network() && interval_time >= state.config.failure_timeout;
         (is_requested
             || interval_time >= interval?
+            || can_end_outage
             || state.is_epoch_overdue
             || state.is_awaiting_pieces())
         .then_some(EpochPurpose::Periodic)

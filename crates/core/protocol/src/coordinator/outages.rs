@@ -153,9 +153,10 @@ impl Coordinator {
             let has_ended = has_advanced || state.is_finished() || elapsed >= timeout;
             return has_ended.then_some(Entry::EndOutage { rolls_back: false, duration: elapsed });
         }
-        // The ranks have restarted without that network, and a kill is no evidence that they need it.
-        let has_restarted = state.generation != outage.start_generation && state.recovery.is_none();
-        if has_restarted && failure.as_ref().is_some_and(|failure| failure.kind.is_kill()) {
+        // A kill is no evidence that the ranks need that network.
+        if state.has_restarted_without_network()
+            && failure.as_ref().is_some_and(|failure| failure.kind.is_kill())
+        {
             return Some(Entry::EndOutage { rolls_back: false, duration: elapsed });
         }
         let fence = self.replace_worker_without_port(state);

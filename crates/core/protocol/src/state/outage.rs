@@ -31,6 +31,15 @@ impl JobState {
         self.outage.as_ref().map(|outage| outage.cause)
     }
 
+    /// Returns whether the ranks have completed a restart during the current outage of a network.
+    pub(crate) fn has_restarted_without_network(&self) -> bool {
+        self.outage.as_ref().is_some_and(|outage| {
+            outage.cause == OutageCause::Network
+                && outage.start_generation != self.generation
+                && self.recovery.is_none()
+        })
+    }
+
     /// Returns how long the current outage may last. A hard mount that does not answer also makes a
     /// plain run wait without a limit.
     pub fn get_outage_timeout(&self) -> Option<Duration> {
