@@ -365,6 +365,7 @@ impl Detector {
                 "their agents have exited"
             } else if !can_request_nodes(state, reports)
                 && !state.can_lose(stripe, has_exited)
+                && !state.can_replace_after_repairs(has_exited)
                 && !has_withheld_spare()
             {
                 "no node is left for their ranks, and none is requested"

@@ -133,7 +133,7 @@ impl Coordinator {
         })
     }
 
-    fn decide_stripe_repair(
+    pub(super) fn decide_stripe_repair(
         &mut self,
         View { state, now, .. }: View,
         stripe_index: u32,

@@ -50,17 +50,19 @@ impl Coordinator {
         decisions.iter().find_map(|decide| decide(self, view))
     }
 
-    /// Like `decide_repair`, unless a destination is itself waiting for its replacement.
+    /// Like `decide_repair`, for the stripes in which no destination is itself waiting for its
+    /// replacement. The end of a repair can free the parity node that another stripe waits for.
     fn decide_reachable_repair(&mut self, view: View) -> Option<Entry> {
         let unreachable = view.state.list_unreachable_members();
-        let mut destinations = view.state.stripes.iter().flat_map(|stripe| {
-            let indexes = stripe.repair.iter().flat_map(|repair| &repair.destinations);
-            indexes.filter_map(|&index| stripe.slots[index as usize].holder)
-        });
-        if destinations.any(|node| unreachable.contains(&node)) {
-            return None;
-        }
-        self.decide_repair(view)
+        (0..).zip(&view.state.stripes).find_map(|(stripe_index, stripe)| {
+            let repair = stripe.repair.as_ref()?;
+            let mut destinations =
+                repair.destinations.iter().filter_map(|&index| stripe.slots[index as usize].holder);
+            if destinations.any(|node| unreachable.contains(&node)) {
+                return None;
+            }
+            self.decide_stripe_repair(view, stripe_index, stripe, repair)
+        })
     }
 
     pub(super) fn decide_spare_request(&mut self, View { state, now, .. }: View) -> Option<Entry> {

@@ -396,4 +396,9 @@ impl PeriodicTimer {
         }
         is_due
     }
+
+    /// Returns the time until the timer is due, or `interval` if the last poll has not used it.
+    fn get_delay(&self, now: Duration, interval: Duration) -> Duration {
+        if now < self.due_at { self.due_at - now } else { interval }
+    }
 }

@@ -3,8 +3,10 @@
 mod admission;
 mod deposed_leader;
 mod group;
+mod heartbeats;
 mod live_faults;
 mod network_outage;
+mod parity_transfer;
 mod starved_peer;
 
 use respare_types::event::Outcome;

@@ -24,6 +24,15 @@ impl JobState {
         !self.is_established() || spares.count() as isize + surplus.sum::<isize>() >= 0
     }
 
+    /// Like `can_replace`, but also counts the parity nodes whose shards a running repair still needs.
+    pub(crate) fn can_replace_after_repairs(&self, is_lost: impl Fn(Incarnation) -> bool) -> bool {
+        let assigned =
+            self.members.values().filter(|it| matches!(it.role, Role::Worker | Role::Parity));
+        let nodes = assigned.chain(self.get_available_spares());
+        let live_count = nodes.filter(|node| !is_lost(node.peer.incarnation)).count();
+        live_count >= self.get_workers().count()
+    }
+
     /// Returns whether those workers of `stripe` for which `is_lost` holds outnumber its parity nodes.
     pub(crate) fn needs_other_stripe(
         &self,

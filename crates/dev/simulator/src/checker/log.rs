@@ -20,6 +20,8 @@ const COMPACTED_INDEX: u64 = 520;
 const RECOVERY_TIMEOUT: Time = 20 * TIMEOUT;
 /// A take-over waits for the epoch that is open and for its own. Each of these waits for a step.
 const TAKE_OVER_COMMIT_COUNT: u32 = 2;
+/// Bounds a schedule whose leader repeats an entry without an effect, which takes little or no time.
+const MAX_ENTRIES_WITHOUT_EVENT: u64 = 10_000;
 
 impl Checker<'_> {
     /// Checks and records `state`, which the node on `host` is the first to have applied.
@@ -34,6 +36,14 @@ impl Checker<'_> {
             context.print_trace(host, format_args!("LOG {}", describe_state(state)));
         }
         let previous = self.committed.take().filter(|previous| previous.job == state.job);
+        if previous.as_ref().is_none_or(|it| it.counters.event_count != state.counters.event_count)
+        {
+            self.last_event_index = state.index;
+        }
+        assert!(
+            state.index - self.last_event_index <= MAX_ENTRIES_WITHOUT_EVENT,
+            "liveness: the log has grown by {MAX_ENTRIES_WITHOUT_EVENT} entries without an event"
+        );
         match &previous {
             Some(previous) => {
                 if previous.members != state.members {

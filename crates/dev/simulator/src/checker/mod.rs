@@ -39,6 +39,10 @@ pub struct Checker<'a> {
     published_counts: Vec<u64>,
     pub shards: ShardChecker,
     pub lead: LeadTracker,
+    /// The log index of the last transition with an event.
+    last_event_index: u64,
+    /// The steps at which a cut has held a rank. The model's rank needs another turn to leave that call.
+    pub held_steps: BTreeSet<u64>,
     /// The transfers that the injector has reset since the last commit.
     pub reset_count: u32,
     /// How many more healthy workers the job may replace to find the cause of errors.
@@ -96,6 +100,8 @@ impl<'a> Checker<'a> {
             published_counts: vec![0; scenario.program.rank_count as usize],
             shards: ShardChecker::default(),
             lead: LeadTracker::default(),
+            last_event_index: 0,
+            held_steps: BTreeSet::new(),
             reset_count: 0,
             trial_fence_count: 0,
             tolerance: Tolerance::default(),

@@ -424,6 +424,8 @@ impl Simulation<'_> {
         };
         ranks.advance_processes(context, held_call, receive_remote, &mut supervisor.events);
         ranks.plan.workers = workers;
+        let held_call = held_call.filter(|_| ranks.is_any_in(&[Stage::InCheckpointCall]));
+        checker.held_steps.extend(held_call.map(|call| ranks.first_step + call));
         checker.lead.record_progress(ranks, now < checker.get_recovery_deadline());
     }
 }

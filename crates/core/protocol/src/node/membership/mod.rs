@@ -26,6 +26,9 @@ use crate::message::{Announcement, Leader, MemberMessage, Message, Queries, Repo
 use crate::prober::Prober;
 use crate::state::Phase;
 
+/// A single voter commits at once, so an entry without an effect would keep its poll from returning.
+const MAX_PROPOSALS_PER_POLL: u32 = 256;
+
 pub(super) struct Membership<S> {
     replica: Replica,
     voter: Option<Voter>,
@@ -366,7 +369,7 @@ impl<S: Clone> Membership<S> {
     /// Does everything that is due, and returns the time until the next call.
     pub fn poll_timers(&mut self, context: &mut Context<S>) -> Duration {
         let (own, now) = (context.get_incarnation(), context.clock.now);
-        loop {
+        for _ in 0..MAX_PROPOSALS_PER_POLL {
             self.advance_consensus(context);
             if let Some(is_drained) = self.replica.state.get_fence(own) {
                 context.terminate_node(get_fence_termination(is_drained));
@@ -404,7 +407,7 @@ impl<S: Clone> Membership<S> {
         }
         match &self.voter {
             Some(voter) => voter.get_poll_interval(&state, has_leader),
-            None => state.config.get_heartbeat_interval(),
+            None => self.heartbeat_timer.get_delay(now, state.config.get_heartbeat_interval()),
         }
     }
 
