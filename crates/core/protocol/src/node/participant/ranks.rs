@@ -117,8 +117,11 @@ impl<S: Clone> Participant<S> {
             }
             let mut environment = (*state.config.environment).clone();
             environment.apply_changes(&state.worker_environments[worker_index as usize]);
+            let mut environment_changes = context.config.job.environment.list_changes(&environment);
+            // An earlier incarnation of this process can have set another worker's.
+            environment_changes.umask = environment.umask;
             context.push_action(Action::Rank(RankCommand::StartGeneration(GenerationPlan {
-                environment_changes: context.config.job.environment.list_changes(&environment),
+                environment_changes,
                 generation,
                 worker_index,
                 workers: state.get_workers().map(|worker| state.members[&worker].peer).collect(),
