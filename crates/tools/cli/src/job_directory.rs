@@ -27,9 +27,9 @@ pub const OUTPUT_DIRECTORY_VARIABLE: &str = "RESPARE_OUTPUT_DIRECTORY";
 const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl JobOptions {
-    /// Completes what killed jobs had begun to publish in the current directory, or in the
-    /// `--output-directory`.
-    pub fn complete_killed_publications(&self) -> anyhow::Result<()> {
+    /// Waits for the ending jobs of the current directory and the `--output-directory`. With
+    /// `completes_publications`, then completes what killed jobs had begun to publish there.
+    pub fn finish_earlier_jobs(&self, completes_publications: bool) -> anyhow::Result<()> {
         // A run of `verify` changes none of the user's files.
         if self
             .requested_output_directory
@@ -45,6 +45,9 @@ impl JobOptions {
         paths.retain(|path| !has_other_owner(path));
         paths.extend(self.requested_output_directory.clone());
         respare_slurm::lifetime::wait_for_ending_jobs(&paths)?;
+        if !completes_publications {
+            return Ok(());
+        }
         paths.iter().try_for_each(|path| {
             complete_last_publication(path).with_context(|| {
                 format!(

@@ -210,14 +210,24 @@ pub fn wait_for_ending_jobs(directories: &[PathBuf]) -> anyhow::Result<()> {
         return Ok(());
     }
     let arguments = ["--noheader", "--states=COMPLETING", "--format=%A"];
-    let ending_ids = run_slurm_command("squeue", &arguments)?;
-    jobs.retain(|(.., owner)| ending_ids.lines().any(|line| line.trim() == owner.to_string()));
-    if jobs.is_empty() {
-        return Ok(());
-    }
-    let deadline = Instant::now() + SiteConfig::query_controller()?.get_kill_delay();
+    let config = run_slurm_command("squeue", &arguments).and_then(|ending_ids| {
+        jobs.retain(|(.., owner)| ending_ids.lines().any(|line| line.trim() == owner.to_string()));
+        if jobs.is_empty() {
+            Ok(SiteConfig::parse_text(""))
+        } else {
+            SiteConfig::query_controller()
+        }
+    });
+    // Without a reply from Slurm, as in a container, each remaining job may be ending.
+    let config = config.unwrap_or_else(|error| {
+        tracing::warn!("{error:#}; waiting up to the default KillWait for other jobs' live agents");
+        SiteConfig::parse_text("")
+    });
+    let deadline = Instant::now() + config.get_kill_delay();
     for (directory, job_id, owner) in jobs {
-        tracing::info!("waiting for the agents of job {job_id}, whose Slurm job {owner} is ending");
+        tracing::info!(
+            "waiting for the agents of job {job_id}, whose Slurm job {owner} may be ending"
+        );
         // A job that succeeds can remove its directory.
         while Instant::now() < deadline
             && has_live_agents(directory, job_id, EXIT_POLL_INTERVAL)

@@ -50,9 +50,9 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     // A joining agent looks for the program as its job has done.
     let program = (!arguments.join).then(|| arguments.job.inspect_programs()).transpose()?;
     let step = SlurmStep::from_environment(arguments.node.step_per_node)?;
-    // The other agents of a step wait for its first one.
-    if !arguments.join && step.as_ref().is_none_or(SlurmStep::is_first_task) {
-        arguments.job.complete_killed_publications()?;
+    // Each agent waits for ending jobs itself: `KillWait` can exceed its timeout for the first task.
+    if !arguments.join {
+        arguments.job.finish_earlier_jobs(step.as_ref().is_none_or(SlurmStep::is_first_task))?;
     }
     arguments.choose_output_directory(step.as_ref())?;
     let host_name = step.as_ref().map_or_else(get_host_name, |step| step.node_name.clone());

@@ -136,7 +136,7 @@ pub fn run_job(
         None => arguments.job.validate()?,
     };
     if take_over.is_none() {
-        arguments.job.complete_killed_publications()?;
+        arguments.job.finish_earlier_jobs(true)?;
         arguments.job.choose_output_directory(&generate_unique_name("run"))?;
         let options = &arguments.job;
         options.release_output_directory(crate::job_directory::AGENT_EXIT_TIMEOUT)?;
