@@ -11,7 +11,7 @@ actions = [("stdout", "true" if IS_CONTROL else "mv first second"), ("stdout", "
 compare_launchers("renamed", "mkdir first", OPERATIONS, actions, "300ms")
 
 # The job's rename concerns another directory, which has taken the old name.
-REUSED_NAME = f"""
+REUSED_NAME = """
     0 mkdir first
     0 chdir first
     await 1
