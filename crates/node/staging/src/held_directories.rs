@@ -386,7 +386,7 @@ impl Workspace {
     }
 
     /// Returns the new path of the directory that was held as `path` at the resumed `epoch` of `generation`, if
-    /// another process has renamed it since.
+    /// another process has renamed it since, or `path` itself if the job has replaced it.
     pub fn find_renamed_directory(
         &mut self,
         path: &Path,
@@ -405,6 +405,10 @@ impl Workspace {
             let inode = inode.filter(|_| inode != published_inode);
             let new_name = inode
                 .and_then(|inode| self.search_new_name(&name, inode, SearchLimits::start_search()));
+            // Calls in a directory that the job has removed use its name, also without a restore.
+            let is_replaced_by_job =
+                self.find_job_identity(&name)?.is_some_and(|it| it != version.identity);
+            let new_name = new_name.or(is_replaced_by_job.then(|| name.clone()));
             self.held_directories.restored_names.insert(name.clone(), new_name);
         }
         let new_name = self.held_directories.restored_names[&name].as_ref();
