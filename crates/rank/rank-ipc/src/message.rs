@@ -18,7 +18,7 @@ use crate::LaunchRecord;
 
 /// Changes whenever a program that is linked to the previous library would misread these messages
 /// or the control block. A field that is added in padding or at the end needs no new version.
-pub const LINK_VERSION: u32 = 5;
+pub const LINK_VERSION: u32 = 6;
 
 /// Identifies a process that the supervisor has launched, or a descendant of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -68,6 +68,11 @@ impl StdoutQueue {
         self.progress.0.lock().expect("no holder panics")
     }
 
+    /// The thread ends early only by a panic, which it reports as this node's fault. An error would end the job.
+    fn send_entry(&self, entry: Entry) {
+        let _ = self.entries.send(entry);
+    }
+
     pub fn get_forwarded_epoch(&self) -> Epoch {
         self.lock_progress().forwarded_epoch
     }
@@ -78,12 +83,13 @@ impl StdoutQueue {
             |progress: &mut Progress| byte_count > 0 && progress.queued_bytes >= CAPACITY_BYTES;
         let progress = self.progress.1.wait_while(self.lock_progress(), must_wait);
         progress.expect("no holder panics").queued_bytes += byte_count;
-        self.entries.send(Entry::Update(update, guard)).map_err(io::Error::other)
+        self.send_entry(Entry::Update(update, guard));
+        Ok(())
     }
 
     /// Waits until the sink has the stdout of `epoch` or, unless `is_final`, is stalled.
     pub fn finish_epoch(&self, epoch: Epoch, is_final: bool) -> io::Result<()> {
-        self.entries.send(Entry::EndOfEpoch(epoch)).map_err(io::Error::other)?;
+        self.send_entry(Entry::EndOfEpoch(epoch));
         let mut progress = self.lock_progress();
         while progress.forwarded_epoch < epoch && (is_final || !progress.is_stalled) {
             let wait;
@@ -92,5 +98,18 @@ impl StdoutQueue {
             progress.is_stalled = wait.timed_out();
         }
         progress.error.clone().map_or(Ok(()), |error| Err(io::Error::other(error)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn queue_without_its_thread_stalls_instead_of_failing() {
+        let (queue, forward_entries) = StdoutQueue::new(Arc::new(|_| Ok(())));
+        drop(forward_entries);
+        queue.finish_epoch(Epoch(1), false).unwrap();
+        assert_eq!(queue.get_forwarded_epoch(), Epoch(0));
     }
 }
