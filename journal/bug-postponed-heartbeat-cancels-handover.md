@@ -17,8 +17,9 @@ Such a member asks for a poll when its heartbeat is due. That costs at most one 
 ## Test
 The protocol's `an_input_just_before_a_heartbeat_does_not_postpone_it`.
 
-## The simulator's deadline for long steps
+## A defect of the model with long steps
 
-Thirteen other seeds of that focus reported "the job does not end". In the one that was traced, 3100006188, the job saved epochs to the end and was
-finalizing at the deadline. A rank of the model leaves a call in which a cut has held it only at its next turn, a whole step later,
-which a real rank does not. `check_deadline` now allows one more turn for each step at which a rank was in fact held, and is unchanged otherwise.
+Thirteen other seeds of that focus reported "the job does not end". In 3100006188 the job was finalizing at the deadline, and in 3100022841
+up to 200 epochs were saved at one step. A rank of the model left a call in which a cut had held it only at its next turn, a whole step later, and
+by then the next epoch could hold it again. With long steps it now leaves at its release. `check_deadline` is unchanged.
+A first attempt allowed one more turn for each held step, and still failed in 3100022841.

@@ -41,8 +41,6 @@ pub struct Checker<'a> {
     pub lead: LeadTracker,
     /// The log index of the last transition with an event.
     last_event_index: u64,
-    /// The steps at which a cut has held a rank. The model's rank needs another turn to leave that call.
-    pub held_steps: BTreeSet<u64>,
     /// The transfers that the injector has reset since the last commit.
     pub reset_count: u32,
     /// How many more healthy workers the job may replace to find the cause of errors.
@@ -101,7 +99,6 @@ impl<'a> Checker<'a> {
             shards: ShardChecker::default(),
             lead: LeadTracker::default(),
             last_event_index: 0,
-            held_steps: BTreeSet::new(),
             reset_count: 0,
             trial_fence_count: 0,
             tolerance: Tolerance::default(),

@@ -18,11 +18,10 @@ const MAX_STEP_TIME: Time = 8 * TIMEOUT;
 impl Checker<'_> {
     pub fn check_deadline(&self, now: Time) {
         let program = &self.scenario.program;
-        // Rollbacks repeat some of the long steps, and ranks skip some of their turns.
-        let turn_count = 2 * program.step_count + self.held_steps.len() as u64;
+        // Rollbacks repeat some of the long steps.
         let long_step_time =
-            turn_count * program.get_max_step_time() * Time::from(self.scenario.has_long_steps);
-        let timeout = COMPLETION_TIMEOUT + program.step_count * MAX_STEP_TIME + long_step_time;
+            2 * program.get_max_step_time() * Time::from(self.scenario.has_long_steps);
+        let timeout = COMPLETION_TIMEOUT + program.step_count * (MAX_STEP_TIME + long_step_time);
         assert!(now < self.healed_at + timeout, "liveness: the job does not end");
     }
 

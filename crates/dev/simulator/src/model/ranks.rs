@@ -179,21 +179,31 @@ impl Ranks {
                 }
                 _ => {}
             }
-            let process = &mut self.processes[index];
-            let call = process.passed_call_count;
-            if process.stage == Stage::InCheckpointCall && held_call != Some(call) {
-                process.passed_call_count += 1;
-                process.stage = Stage::Exchanging;
-                if self.stop_call == Some(call) {
-                    process.stage = Stage::Finalized;
-                    events.push(RankEvent::Finalizing { generation });
-                }
-            }
+            self.leave_call(index, held_call, events);
+            let process = &self.processes[index];
             if before != (process.stage, process.passed_call_count) {
                 self.progressed_at = context.now;
             }
         }
         self.report_stall(context, events);
+    }
+
+    /// Lets the ranks that a cut has released leave their call before their next turn.
+    pub fn leave_released_calls(&mut self, held_call: Option<u64>, events: &mut Events) {
+        (0..self.processes.len()).for_each(|index| self.leave_call(index, held_call, events));
+    }
+
+    fn leave_call(&mut self, index: usize, held_call: Option<u64>, events: &mut Events) {
+        let process = &mut self.processes[index];
+        let call = process.passed_call_count;
+        if process.stage == Stage::InCheckpointCall && held_call != Some(call) {
+            process.passed_call_count += 1;
+            process.stage = Stage::Exchanging;
+            if self.stop_call == Some(call) {
+                process.stage = Stage::Finalized;
+                events.push(RankEvent::Finalizing { generation: self.plan.generation });
+            }
+        }
     }
 
     fn enter_call(&mut self, program: &Program, index: usize, events: &mut Events) {

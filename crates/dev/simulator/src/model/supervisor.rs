@@ -373,6 +373,12 @@ impl Simulation<'_> {
             let ranks = supervisor.ranks.as_ref().expect("an epoch has ranks");
             supervisor.events.push(ranks.describe_output_failure());
         }
+        // With short steps, the wait for the next turn models a rank that wakes up late. With long
+        // ones it would exceed the checkpoint interval, so that each epoch holds the rank again.
+        let held_call = supervisor.get_held_call();
+        if let Some(ranks) = supervisor.ranks.as_mut().filter(|_| context.scenario.has_long_steps) {
+            ranks.leave_released_calls(held_call, &mut supervisor.events);
+        }
         for event in supervisor.events.drain(..) {
             if let RankEvent::RankFailed { generation, .. } = event {
                 self.checker.record_rank_failure(incarnation, generation);
@@ -424,8 +430,6 @@ impl Simulation<'_> {
         };
         ranks.advance_processes(context, held_call, receive_remote, &mut supervisor.events);
         ranks.plan.workers = workers;
-        let held_call = held_call.filter(|_| ranks.is_any_in(&[Stage::InCheckpointCall]));
-        checker.held_steps.extend(held_call.map(|call| ranks.first_step + call));
         checker.lead.record_progress(ranks, now < checker.get_recovery_deadline());
     }
 }
