@@ -388,6 +388,11 @@ pub fn forward(call: Call) -> Outcome {
             unsafe { result.write_handle(kind, 0, state.adopt(kind, real)) };
             Ok(())
         }
+        // Without the lock, an MPI call of the user operation would wait for a cut that waits for this call.
+        _ if matches!(call.function, Function::Reduce_local | Function::Reduce_local_c) => {
+            let state = lock_state();
+            RealCall::translate(&state, call).run()
+        }
         _ => {
             let state = lock_state_for_query();
             let _section = respare_image::CriticalSection::enter();
