@@ -54,9 +54,10 @@ fn is_stdout_redirected() -> bool {
 /// Python has chosen the buffering of its stdout at its start. Only a thread that holds the GIL changes it, as that of
 /// mpi4py does.
 fn buffer_python_lines() -> Option<()> {
+    // The program can have closed, detached or replaced the stream, and an exception would reach its `sys.excepthook`.
     const STATEMENT: &CStr =
-        c"(lambda stream: hasattr(stream, 'reconfigure') and not stream.closed \
-        and stream.reconfigure(line_buffering=True))(__import__('sys').__stdout__)";
+        c"try: __import__('sys').__stdout__.reconfigure(line_buffering=True)\n\
+        except Exception: pass\n";
     // SAFETY: these are the signatures of Python's functions.
     unsafe {
         let is_true = |name| Some(find_function::<extern "C" fn() -> c_int>(name)?() != 0);
