@@ -51,6 +51,8 @@ enum Buffer {
     Other {
         position: Option<i64>,
     },
+    /// Of a gfortran unit on a pipe, whose position no call returns.
+    FortranPipe,
 }
 
 /// Returns `false` if only other processes, or opens of `/dev/stdin`, have read descriptor 0.
@@ -89,9 +91,10 @@ fn find_stream_buffer(descriptor: RawFd) -> Option<Buffer> {
     }
 }
 
-fn find_fortran_position(descriptor: RawFd) -> Option<i64> {
-    // `FTELL` discards what it has buffered of a pipe.
-    rustix::fs::tell(borrow_descriptor(descriptor)).ok().filter(|&offset| offset > 0)?;
+/// Returns `None` unless a gfortran unit has `descriptor`.
+fn find_fortran_buffer(descriptor: RawFd) -> Option<Buffer> {
+    let offset = rustix::fs::tell(borrow_descriptor(descriptor)).ok();
+    (offset != Some(0)).then_some(())?;
     // SAFETY: these are the signatures of the intrinsics `FNUM` and `FTELL`.
     let (get_descriptor, get_position) = unsafe {
         (
@@ -100,7 +103,12 @@ fn find_fortran_position(descriptor: RawFd) -> Option<i64> {
         )
     };
     let mut units = FORTRAN_UNITS;
-    units.find(|unit| get_descriptor(unit) == descriptor).map(|unit| get_position(&unit))
+    let unit = units.find(|unit| get_descriptor(unit) == descriptor)?;
+    Some(match offset {
+        Some(_) => Buffer::Other { position: Some(get_position(&unit)) },
+        // `FTELL` discards what it has buffered of a pipe.
+        None => Buffer::FortranPipe,
+    })
 }
 
 fn borrow_descriptor(number: RawFd) -> BorrowedFd<'static> {
@@ -130,7 +138,8 @@ impl StdinReaders {
         let Some(&descriptor) = numbers.first() else { return Ok(Self::default()) };
         let buffers = numbers.iter().filter(|&&it| it != libc::STDIN_FILENO).map(|&number| {
             find_stream_buffer(number)
-                .unwrap_or_else(|| Buffer::Other { position: find_fortran_position(number) })
+                .or_else(|| find_fortran_buffer(number))
+                .unwrap_or(Buffer::Other { position: None })
         });
         let buffers = buffers.collect();
         let kernel_position = stdin::get_position(borrow_descriptor(descriptor)).ok();
@@ -156,7 +165,8 @@ impl StdinReaders {
             || !self.has_standard_buffer
                 && self.kernel_position == initial.kernel_position.or(Some(0))
                 && self.buffers.iter().all(|buffer| {
-                    self.kernel_position == Some(0) || initial.buffers.contains(buffer)
+                    self.kernel_position == Some(0)
+                        || *buffer != Buffer::FortranPipe && initial.buffers.contains(buffer)
                 })
     }
 
