@@ -80,12 +80,28 @@ fn install_wrapped(signal: c_int, mut action: SignalAction) -> isize {
     unsafe { action.install(signal) }
 }
 
+/// Returns the action of `signal` as the application has set it.
+fn read_application_action(signal: c_int) -> SignalAction {
+    let mut action = SignalAction::read(signal);
+    if action.handler == get_dispatcher() {
+        action.handler = HANDLERS[signal as usize].load(Relaxed);
+    }
+    action
+}
+
 /// Sends `signal` to this process, unless its handler is the one with which bash runs its trap for `EXIT` and dies.
-/// That one blocks exactly the fatal signals, whereas the handlers of traps block none or all.
+/// That one blocks exactly the fatal signals, whereas the handlers of traps block none or all. The reset of a trap
+/// installs it without that mask, so SIGVTALRM shows its address.
 pub(crate) fn raise_trapped_signal(signal: c_int) {
-    let mask = SignalAction::read(signal).mask;
-    let is_blocked = |signal: c_int| mask >> (signal - 1) & 1 != 0;
-    if !(is_blocked(libc::SIGILL) && is_blocked(libc::SIGVTALRM)) || is_blocked(libc::SIGCHLD) {
+    let handler = read_application_action(signal).handler;
+    let is_fatal = [signal, libc::SIGVTALRM].map(read_application_action).iter().any(|action| {
+        let is_blocked = |signal: c_int| action.mask >> (signal - 1) & 1 != 0;
+        action.handler == handler
+            && is_blocked(libc::SIGILL)
+            && is_blocked(libc::SIGVTALRM)
+            && !is_blocked(libc::SIGCHLD)
+    });
+    if !is_fatal {
         // SAFETY: the call accesses no memory.
         unsafe { invoke(libc::SYS_kill, [get_process_id() as usize, signal as usize]) };
     }
@@ -104,10 +120,7 @@ unsafe extern "C" fn replace_action(
     if !SIGNALS.contains(&signal) || GLIBC_SIGNALS.contains(&signal) {
         return fail();
     }
-    let mut previous = SignalAction::read(signal);
-    if previous.handler == get_dispatcher() {
-        previous.handler = HANDLERS[signal as usize].load(Relaxed);
-    }
+    let previous = read_application_action(signal);
     // SAFETY: the pointers are null or valid, and a `sigset_t` starts with the kernel's mask.
     unsafe {
         if let Some(new) = new.as_ref() {
