@@ -1,8 +1,8 @@
 //! Notices that a TCP connection of a rank to another host has been reset. MPI can then lose a message
 //! without an error.
 
-use std::collections::HashSet;
-use std::net::SocketAddr;
+use std::collections::{BTreeSet, HashSet};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -19,11 +19,26 @@ struct Sample {
 }
 
 impl Sample {
-    /// `reset_count` includes the host's other processes, and a rank can also close a connection itself.
-    fn has_reset_since(&self, previous: &Self) -> bool {
-        self.reset_count > previous.reset_count
-            && !previous.connections.is_subset(&self.connections)
+    /// Returns the remote address of each connection that may have been reset. `reset_count` includes the
+    /// host's other processes, and a rank can also close a connection itself.
+    fn list_reset_addresses(&self, previous: &Self) -> BTreeSet<IpAddr> {
+        let has_reset = self.reset_count > previous.reset_count;
+        let connections = previous.connections.difference(&self.connections).filter(|_| has_reset);
+        connections.map(|(_, remote)| remote.ip().to_canonical()).collect()
     }
+}
+
+pub(super) fn encode_addresses(addresses: &BTreeSet<IpAddr>) -> Vec<u8> {
+    addresses.iter().flat_map(|address| format!("{address}\n").into_bytes()).collect()
+}
+
+/// Returns whether `data`, from `encode_addresses`, has an address of this host.
+pub(super) fn has_local_address(data: &[u8]) -> bool {
+    let is_local = |address: IpAddr| match UdpSocket::bind((address, 0)) {
+        Ok(_) => true,
+        Err(error) => error.kind() != std::io::ErrorKind::AddrNotAvailable,
+    };
+    String::from_utf8_lossy(data).lines().flat_map(str::parse).any(is_local)
 }
 
 /// Returns how many established connections of this host have ended by a reset or a timeout.
@@ -45,13 +60,14 @@ pub(super) struct ConnectionMonitor {
 }
 
 impl ConnectionMonitor {
-    /// Returns whether a sample has just shown a reset. Each period with `is_stalled` gets a further sample.
-    pub fn detect_reset(
+    /// Returns the remote addresses of the resets that a sample has just shown. Each period with `is_stalled`
+    /// gets a further sample.
+    pub fn detect_resets(
         &mut self,
         elapsed: Duration,
         is_stalled: bool,
         pids: impl Iterator<Item = u32>,
-    ) -> bool {
+    ) -> BTreeSet<IpAddr> {
         self.age += elapsed;
         self.has_sampled_stall &= is_stalled;
         let is_periodic = self.age >= self.next_sample_age;
@@ -72,10 +88,10 @@ impl ConnectionMonitor {
         }
         let thread = self.pending_sample.take_if(|thread| thread.is_finished());
         let sample = thread.and_then(|thread| thread.join().expect("sampling does not panic"));
-        let Some(sample) = sample else { return false };
-        let has_reset = self.previous_sample.as_ref().is_some_and(|it| sample.has_reset_since(it));
+        let Some(sample) = sample else { return BTreeSet::new() };
+        let addresses = self.previous_sample.as_ref().map(|it| sample.list_reset_addresses(it));
         self.previous_sample = Some(sample);
-        has_reset
+        addresses.unwrap_or_default()
     }
 }
 
@@ -90,8 +106,8 @@ mod tests {
             Sample { reset_count, connections: addresses.map(|it| (it, it)).collect() }
         };
         let previous = create_sample(0, &[1, 2]);
-        assert!(!create_sample(0, &[1]).has_reset_since(&previous));
-        assert!(!create_sample(1, &[1, 2, 3]).has_reset_since(&previous));
-        assert!(create_sample(1, &[1, 3]).has_reset_since(&previous));
+        assert!(create_sample(0, &[1]).list_reset_addresses(&previous).is_empty());
+        assert!(create_sample(1, &[1, 2, 3]).list_reset_addresses(&previous).is_empty());
+        assert_eq!(create_sample(1, &[1, 3]).list_reset_addresses(&previous).len(), 1);
     }
 }

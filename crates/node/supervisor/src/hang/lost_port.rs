@@ -7,6 +7,8 @@
 //! A worker whose ranks have stalled for the timeout joins a round. When all have joined, each reports
 //! whether its ranks have stalled ever since, and whether it suspects its port.
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -15,7 +17,7 @@ use std::time::Duration;
 use respare_rank_ipc::ControlBlock;
 use respare_types::ranks::{RankFailure, RankFailureKind};
 
-use super::connections::ConnectionMonitor;
+use super::connections::{ConnectionMonitor, encode_addresses, has_local_address};
 use crate::event_loop::TaskResult;
 use crate::generation::Worker;
 use crate::rank::{RankProcess, Stage};
@@ -32,6 +34,8 @@ struct Answer {
     /// MPI also closes connections itself, so this counts only if no worker `has_rank_outside_mpi`.
     suspects_connection: AtomicBool,
     has_rank_outside_mpi: AtomicBool,
+    /// Whether this host has one of any worker's `reset_addresses`. A connection to a server is not MPI's.
+    is_reset_peer: AtomicBool,
 }
 
 #[derive(Default)]
@@ -40,6 +44,8 @@ pub(super) struct LostPortMonitor {
     suspect_time: Option<Duration>,
     /// Whether the suspicion comes from a reset connection alone.
     is_reset_only: bool,
+    /// The remote addresses of the reset connections of the current suspicion.
+    reset_addresses: BTreeSet<IpAddr>,
     connections: ConnectionMonitor,
     activity_count: u64,
     pause: Duration,
@@ -71,7 +77,14 @@ impl LostPortMonitor {
         (self.suspect_time, self.is_reset_only) = (Some(Duration::ZERO), false);
     }
 
-    fn record_reset(&mut self) {
+    fn record_resets(&mut self, addresses: BTreeSet<IpAddr>) {
+        if self.suspect_time.is_none() {
+            self.reset_addresses.clear();
+        }
+        if addresses.is_empty() {
+            return;
+        }
+        self.reset_addresses.extend(addresses);
         self.is_reset_only |= self.suspect_time.replace(Duration::ZERO).is_none();
     }
 
@@ -145,9 +158,8 @@ impl Worker {
         let pids = self.ranks.iter().flat_map(|rank| &rank.process).map(RankProcess::get_rank_pid);
         let monitor = &mut self.hang.lost_port;
         let is_stalled = monitor.stall_time >= timeout / ROUNDS_PER_TIMEOUT;
-        if monitor.connections.detect_reset(elapsed, is_stalled, pids) {
-            monitor.record_reset();
-        }
+        let addresses = monitor.connections.detect_resets(elapsed, is_stalled, pids);
+        monitor.record_resets(addresses);
         let joins_round = monitor.record_tick(activity_count, may_wait, elapsed, timeout);
         monitor.answer.has_rank_outside_mpi.store(has_rank_outside_mpi, Relaxed);
         if joins_round {
@@ -159,23 +171,35 @@ impl Worker {
         let LostPortMonitor { round, ref answer, ref rollback_count, .. } = self.hang.lost_port;
         let (answer, rollback_count) = (Arc::clone(answer), Arc::clone(rollback_count));
         let (exchange, rank) = (self.exchange.clone(), self.ranks[0].rank);
+        let addresses = encode_addresses(&self.hang.lost_port.reset_addresses);
         self.spawn_task(async move {
             let exchange_answers = async {
-                exchange.allgather_distinct(&format!("stalled-{round}"), Vec::new()).await.ok()?;
+                let lists = exchange
+                    .allgather_distinct(&format!("stalled-{round}"), addresses)
+                    .await
+                    .ok()?;
+                answer.is_reset_peer.store(lists.iter().any(|it| has_local_address(it)), Relaxed);
                 let flags = [
                     &answer.has_ended_stall,
                     &answer.suspects_port,
                     &answer.suspects_connection,
                     &answer.has_rank_outside_mpi,
+                    &answer.is_reset_peer,
                 ];
                 let data = flags.map(|flag| u8::from(flag.load(Relaxed))).into();
                 exchange.allgather_distinct(&format!("port-{round}"), data).await.ok()
             };
             let answers = exchange_answers.await.unwrap_or_default();
             let is_set = |index: usize| answers.iter().any(|flags| flags.get(index) == Some(&1));
-            let [has_ended_stall, suspects_port, suspects_connection, has_rank_outside_mpi] =
-                [0, 1, 2, 3].map(is_set);
-            let is_suspect = suspects_port || suspects_connection && !has_rank_outside_mpi;
+            let [
+                has_ended_stall,
+                suspects_port,
+                suspects_connection,
+                has_rank_outside_mpi,
+                has_reset_peer,
+            ] = [0, 1, 2, 3, 4].map(is_set);
+            let is_suspect =
+                suspects_port || suspects_connection && has_reset_peer && !has_rank_outside_mpi;
             if has_ended_stall || !is_suspect {
                 return TaskResult::Finished;
             }
