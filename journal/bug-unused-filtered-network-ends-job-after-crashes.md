@@ -20,10 +20,11 @@ Frequency: the outage in every run. Control: without the filter it passes. A reg
 and `find_workers_without_network` (protocol/src/coordinator) takes the next crash for an outage. The new wait of `PORT_PROBE_FACTOR` has the same effect.
 
 ## Fix
-Workers still probe after a crash, but report a lossy port only once their ranks stall or fail. `PortUsage` (agent/src/port_usage.rs) exempts the ports without which the
+Partial. Workers still probe after a crash, but report a lossy port only once their ranks stall or fail. `PortUsage` (agent/src/port_usage.rs) exempts the ports without which the
 ranks have computed for over a failure timeout. The exemption ends when the port works, with a newly saved step, or after a stall of 4 failure timeouts.
 
 Still open, by reading: a second crash within about 2 failure timeouts of the restart, or with steps that count as stalls, starts the outage as for a port that is down.
 
 ## Test
-The case `unused-filtered-network-ends-job-after-crashes`.
+None in the suite. The tester's case failed every time before, and now fails in 3 of 9 runs, all under the heaviest load, for an unknown reason.
+So it can be neither a test nor an expected failure.

@@ -19,10 +19,6 @@ pub(crate) struct PortUsage {
 }
 
 impl PortUsage {
-    pub fn has_findings(&self) -> bool {
-        !self.lossy_ports.is_empty()
-    }
-
     pub fn is_probe_due(&self, now: Instant, failure_timeout: Duration) -> bool {
         self.probed_at.is_none_or(|time| now - time >= WORKER_INTERVAL_FACTOR * failure_timeout)
     }
@@ -38,7 +34,7 @@ impl PortUsage {
         self.period.take_if(|(previous_key, _)| *previous_key != key);
         let (_, started_at) = *self.period.get_or_insert((key, now));
         // Ranks that have blocked count as progressing for one failure timeout.
-        let shows_progress = |time: Instant| now - time.max(started_at) >= failure_timeout * 5 / 4;
+        let shows_progress = |time: Instant| now - time.max(started_at) >= failure_timeout * 9 / 8;
         if is_computing && self.probed_at.is_some_and(shows_progress) {
             self.unused_ports.clone_from(&self.lossy_ports);
         } else if !is_computing && now - started_at >= WORKER_INTERVAL_FACTOR * failure_timeout {

@@ -104,9 +104,10 @@ fn select_lossy_ports(
 /// a crash for `PortUsage`.
 pub(crate) async fn probe_ports(inbox: Inbox, dialer: Dialer, failure_timeout: Duration) {
     let (mut peers, mut has_probed) = (Vec::new(), false);
-    let mut usage = PortUsage::default();
+    let (mut usage, mut delay) = (PortUsage::default(), failure_timeout / 2);
     loop {
-        sleep(failure_timeout / if usage.has_findings() { 4 } else { 2 }).await;
+        let has_just_probed = delay.is_zero();
+        sleep(std::mem::replace(&mut delay, failure_timeout / 2)).await;
         let (sender, plan) = oneshot::channel();
         inbox.deliver_input(Received::ProbePlanRequest(sender));
         let plan = plan
@@ -127,6 +128,12 @@ pub(crate) async fn probe_ports(inbox: Inbox, dialer: Dialer, failure_timeout: D
             false => usage.list_suspect_ports(),
         };
         if is_progressing && !usage.is_probe_due(now, failure_timeout) {
+            delay = failure_timeout / 8;
+            continue;
+        }
+        if has_just_probed {
+            let factor = if is_worker { WORKER_INTERVAL_FACTOR } else { SUCCESSOR_INTERVAL_FACTOR };
+            delay += factor * failure_timeout;
             continue;
         }
         if peers.is_empty() || !peers.iter().all(|peer| other_members.contains(peer)) {
@@ -145,12 +152,8 @@ pub(crate) async fn probe_ports(inbox: Inbox, dialer: Dialer, failure_timeout: D
             peers.clear();
         }
         usage.record_probe(ports, now);
-        if is_progressing {
-            continue;
-        }
-        *LOSSY_PORTS.lock().expect("no holder panics") = usage.list_suspect_ports();
-        let factor = if is_worker { WORKER_INTERVAL_FACTOR } else { SUCCESSOR_INTERVAL_FACTOR };
-        sleep(factor * failure_timeout).await;
+        // The ranks can have restarted during the probe, so the next plan decides what to report.
+        delay = Duration::ZERO;
     }
 }
 
