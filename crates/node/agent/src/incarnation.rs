@@ -473,13 +473,13 @@ impl EventLoop<'_> {
         let (state, own) = (self.node.get_state()?, self.dialer.get_local_peer());
         let is_worker = state.get_worker_index(own.incarnation).is_some();
         let peers = state.members.values().map(|member| member.peer).filter(|&peer| peer != own);
-        let is_progressing = is_worker && !self.node.has_stalled_ranks() && state.outage.is_none();
+        let is_progressing = is_worker
+            && !self.node.has_stalled_ranks()
+            && state.outage.is_none()
+            && state.counters.crash_count == 0;
         self.is_running().then(|| ProbePlan {
             is_worker,
             is_progressing,
-            has_crashed: state.counters.crash_count > 0,
-            generation: state.generation,
-            is_recovering: state.recovery.is_some(),
             other_members: peers.collect(),
         })
     }

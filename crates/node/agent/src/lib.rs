@@ -22,7 +22,6 @@ mod loss_probe;
 mod memory_kills;
 mod mount_probe;
 mod outcome_notice;
-mod port_usage;
 mod ports;
 mod priority;
 mod process;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, io};
 
 use if_addrs::IfAddr;
@@ -20,7 +20,6 @@ use tokio::time::{sleep, timeout};
 use crate::inbox::{Inbox, Received};
 use crate::link_events::LinkEvents;
 use crate::loss_probe::{Finding, assess_interfaces};
-use crate::port_usage::PortUsage;
 
 /// Shorter than the time for which the coordinator collects the failures of ranks.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -28,7 +27,7 @@ const RDMA_DEVICES_DIRECTORY: &str = "/sys/class/infiniband";
 /// With four peers, two nodes that share a fault are still the minority.
 const PROBE_PEER_COUNT: usize = 4;
 /// The time between two probes, in failure timeouts, for a worker whose ranks are stalled.
-pub(crate) const WORKER_INTERVAL_FACTOR: u32 = 4;
+const WORKER_INTERVAL_FACTOR: u32 = 4;
 /// The same for a node that may have to replace a worker.
 const SUCCESSOR_INTERVAL_FACTOR: u32 = 10;
 
@@ -44,10 +43,6 @@ pub(crate) struct ProbePlan {
     pub is_worker: bool,
     /// Whether this is a worker whose ranks progress, so that none of its lossy ports matters.
     pub is_progressing: bool,
-    /// Whether any rank has crashed since the last newly saved step.
-    pub has_crashed: bool,
-    pub generation: Generation,
-    pub is_recovering: bool,
     pub other_members: Vec<Peer>,
 }
 
@@ -100,42 +95,18 @@ fn select_lossy_ports(
     &list_ports(Finding::Lossy) | &silent_ports
 }
 
-/// Keeps `LOSSY_PORTS` up to date. A worker whose ranks progress probes once for `PROVEN_PORTS`, and after
-/// a crash for `PortUsage`.
+/// Keeps `LOSSY_PORTS` up to date. A worker whose ranks progress probes only once, for `PROVEN_PORTS`.
 pub(crate) async fn probe_ports(inbox: Inbox, dialer: Dialer, failure_timeout: Duration) {
     let (mut peers, mut has_probed) = (Vec::new(), false);
-    let (mut usage, mut delay) = (PortUsage::default(), failure_timeout / 2);
     loop {
-        let has_just_probed = delay.is_zero();
-        sleep(std::mem::replace(&mut delay, failure_timeout / 2)).await;
+        sleep(failure_timeout / 2).await;
         let (sender, plan) = oneshot::channel();
         inbox.deliver_input(Received::ProbePlanRequest(sender));
-        let plan = plan
-            .await
-            .ok()
-            .flatten()
-            .filter(|plan| !plan.is_progressing || plan.has_crashed || !has_probed);
-        let Some(plan) = plan else {
-            usage = PortUsage::default();
+        let plan = plan.await.ok().flatten().filter(|plan| !(plan.is_progressing && has_probed));
+        let Some(ProbePlan { is_worker, is_progressing, other_members }) = plan else {
             LOSSY_PORTS.lock().expect("no holder panics").clear();
             continue;
         };
-        let now = Instant::now();
-        usage.observe_ranks(&plan, now, failure_timeout);
-        let ProbePlan { is_worker, is_progressing, other_members, .. } = plan;
-        *LOSSY_PORTS.lock().expect("no holder panics") = match is_progressing {
-            true => BTreeSet::new(),
-            false => usage.list_suspect_ports(),
-        };
-        if is_progressing && !usage.is_probe_due(now, failure_timeout) {
-            delay = failure_timeout / 8;
-            continue;
-        }
-        if has_just_probed {
-            let factor = if is_worker { WORKER_INTERVAL_FACTOR } else { SUCCESSOR_INTERVAL_FACTOR };
-            delay += factor * failure_timeout;
-            continue;
-        }
         if peers.is_empty() || !peers.iter().all(|peer| other_members.contains(peer)) {
             peers = other_members.into_iter().choose_multiple(&mut rand::rng(), PROBE_PEER_COUNT);
         }
@@ -151,9 +122,12 @@ pub(crate) async fn probe_ports(inbox: Inbox, dialer: Dialer, failure_timeout: D
         if ports.is_empty() {
             peers.clear();
         }
-        usage.record_probe(ports, now);
-        // The ranks can have restarted during the probe, so the next plan decides what to report.
-        delay = Duration::ZERO;
+        if is_progressing {
+            continue;
+        }
+        *LOSSY_PORTS.lock().expect("no holder panics") = ports;
+        let factor = if is_worker { WORKER_INTERVAL_FACTOR } else { SUCCESSOR_INTERVAL_FACTOR };
+        sleep(factor * failure_timeout).await;
     }
 }
 
