@@ -9,8 +9,8 @@ The outcomes are model-labelled. "By reading" means that nothing was run, so suc
 
 | Outcome | Entries |
 |---|---|
-| fixed | 123 |
-| no time | 63 |
+| fixed | 129 |
+| no time | 64 |
 | open with a test | 63 |
 | fixed earlier | 36 |
 | listed as open | 35 |
@@ -264,8 +264,11 @@ The outcomes are model-labelled. "By reading" means that nothing was run, so suc
 | chmod of an open file lost after the user's | fixed | chmod-of-open-file-lost-after-user-chmod. |
 | chmod of another user's file succeeds | fixed | chmod-of-foreign-file-succeeds. |
 | chmod-after-replaced-hard-link-ends-job | open with a test | That case; no attempt. |
+| closed-connection-rolls-back-long-step | fixed | The case passed 6 of 6 runs. |
+| concurrent-user-operations-stall-cut | fixed | By reading: Reduce_local keeps the lock; the case fails without the fix, and has not run with it (the build timed out). |
 | damaged-worker-handshake-ends-job | fixed | Same fix; the case fails on the old build and passes. ask_members and carry_messages are unchanged (no case). |
 | dead-peer seed 3922 | fixed | Product bug; journal/bug-lost-worker-ends-job-during-other-repair.md |
+| detached-python-stdout-fails-mpi-init | fixed | By reading: the statement catches exceptions; the case fails without the fix, and has not run with it (the build timed out). |
 | directory with thousands of entries | fixed | large-directory-hides-time-of-outside-entry; the listing limit is removed, cost not measured. |
 | dropped-connections-disable-hang-detection | fixed | Every allgather error is reported as Interrupted by watch_exchange; the case fails on the old build and passes. |
 | edit-of-mapped-input-ends-job | fixed | The job rolls back; the case passed 10 of 10. |
@@ -368,6 +371,7 @@ The outcomes are model-labelled. "By reading" means that nothing was run, so suc
 | reduction-order-differs-from-mpiexec | no fix possible | By reading: the argument in its journal file holds; the case stays. |
 | regions-initialization-refused-only-at-first-failure | open with a test | No new attempt. |
 | regions-restore-rereads-buffered-dev-stdin | fixed | The case passes; C++ and Python buffers stay open with regions-restore-rereads-cpp-stdin-buffer. |
+| regions-restore-rereads-piped-fortran-stdin | fixed | The refusal is back; that case passed once. |
 | rejected-mpi-connections-fence-healthy-nodes | fixed | TCP in the port probe, and the second crash waits 2 T; the case (MPICH) fails on the old build and passes. |
 | rejected-worker-link-ends-job | fixed | Refused connections are retried, so the link probes fence one end; the case fails on the old build and passes. |
 | rejoined-agent-keeps-foreign-umask | fixed | A regression of this round; the case failed before the fix and passed 10 of 10 after. |
@@ -389,6 +393,8 @@ The outcomes are model-labelled. "By reading" means that nothing was run, so suc
 | setgid directory (security) | fixed | moved-directory-gets-group-of-setgid-directory, both variants. |
 | shared CREATE after MPI_Finalize | open with a test | late-shared-create-truncates-earlier-write; no attempt. |
 | SIGTERM late without a handler | fixed | Case sigterm-waits-for-handler-that-never-existed (take-over, lost only worker, crashed rank). |
+| slurm-agent-without-squeue-exits-after-killed-job | fixed | Its case fails on the build before the fix and passes with it. |
+| slurm-agents-start-without-waiting-first-task | fixed | Its case fails on the build before the fix and passes with it. |
 | slurm-on-finish-gets-first-jobs-variables | fixed | The tester's case passes, and fails on the earlier build. |
 | slurm-on-finish-leaks-spare-request-variables | fixed | The tester's case passes, and fails on the earlier build. |
 | slurm-one-node-job-cannot-be-taken-over | fixed | That case passes. |
@@ -408,6 +414,7 @@ The outcomes are model-labelled. "By reading" means that nothing was run, so suc
 | unprotected-directory-disables-stall-remedy | open with a test | No new attempt; journal/late-cut-design.md has the two rejected designs. |
 | unrelated-memory-kill-forces-blocking-mode | fixed | Uses the count of the agent's cgroup (the host's only in the root cgroup); the case fails on the old build and passes. |
 | unshared-job-keeps-all-stdout-in-memory | open with a test | Not attempted: a spare's complete log needs all earlier text. |
+| unused-filtered-network-ends-job-after-crashes | no time | An attempt passed 6 of 9 runs but added an outage after the first crash under load, so it was withdrawn; the find needs importing. |
 | unused-lost-port-ends-job-at-second-crash | fixed | Own find: an epoch follows the restart and ends the outage; the case failed before that commit and passes. A crash before that epoch remains in docs/known-issues.md. |
 | unused-lost-port-ends-job-at-second-failure | fixed | A kill ends the outage after its restart; the case fails on the old build and passes. |
 | verify --no-stage-relative-paths neither compares nor restores | fixed | On Linux 5.19 and later such files are restored and listed as temporary ones are (not compared); older kernels get a warning: verify-without-staging-overwrites-outside-file. |
