@@ -1,5 +1,8 @@
 # The cost of the fixes after 4d09dfa5
 
+At [005012ca](#at-005012ca), the latest commit measured, the large costs of 9c48e2e8 remain. Against 4d09dfa5, the history's recovery takes 11.7 s in place of 0.34 s,
+the job that lists a growing directory takes 109% longer, and blocking mode stalls 21% longer.
+
 At 9c48e2e8, **the recovery of a job that appends to a history takes 11.5 s, against 0.35 s at 4d09dfa5** and 0.33 s at 5fbd75e7.
 It has an `--unprotected-directory` and a failure timeout of 10 s.
 In the scale model, blocking mode loses 16% more run time per epoch and stalls 17% longer. Background mode stalls 9% longer, but its
@@ -7,7 +10,76 @@ run time lost is inside the earlier range, and recoveries take about 1 s as befo
 a job that lists a growing directory (99%), the stalls of a job that writes a large restart (91%, or 40 ms in total), and a process's start in a
 wrapper (7%, or 0.23 ms). The restart's time to write (28%), the job with 2,000 files (14%) and renames per second (14%) are worse with overlapping ranges. No cause was traced.
 
-The later commit ff7d5000 was measured only [with 1,024 ranks](where-the-time-goes.md#1024-ranks). There a blocking epoch stalls 25% longer than at 4d09dfa5, and a recovery takes no longer.
+Commit ff7d5000, which follows 9c48e2e8, was measured only [with 1,024 ranks](where-the-time-goes.md#1024-ranks). There a blocking epoch stalls 25% longer than at 4d09dfa5, and a recovery takes no longer.
+
+## At 005012ca
+
+Seven medians are worse than at 4d09dfa5 by over 5% with no overlap of the ranges: the history's recovery (11.7 s against 0.34 s),
+the job that lists a growing directory (109%), the restart job's stalls (75%, or 40 ms in total), the stall in blocking mode (21%), renames per second (16%),
+a process's start in a wrapper (14%, or 0.48 ms) and the stall in background mode (12%). Recoveries in the scale model still take about 1 s. No cause was traced.
+
+The commands, the workloads and the hardware are those of [the measurement at 5fbd75e7](#at-5fbd75e7). The job with 1,024 ranks was not repeated.
+The two commits alternated, three runs each with no warm-up. Figures are in run order, and in seconds unless the row says otherwise. Every job passed its checks.
+The last two columns give the change that 9c48e2e8 had against its own runs of 4d09dfa5, and the change of the median from 9c48e2e8 to 005012ca.
+
+| Figure | 4d09dfa5 | 005012ca | Change of the median | Median against 4d09dfa5's range | Change at 9c48e2e8 | Median against 9c48e2e8's |
+|---|---|---|---|---|---|---|
+| Run time lost per epoch | 0.552, 0.486, 0.534 | 0.509, 0.543, 0.514 | -3.7% | inside | +5.8% | +0.0% |
+| Stall | 0.148, 0.144, 0.146 | 0.164, 0.156, 0.164 | +12.3% | **worse** | +9.1% | +5.1% |
+| Save | 0.969, 0.957, 1.024 | 0.961, 1.000, 0.967 | -0.2% | inside | -1.5% | +3.9% |
+| Median recovery | 1.11, 1.01, 0.99 | 0.96, 0.99, 0.94 | -5.0% | better | -2.9% | -3.0% |
+| Slowest recovery | 1.63, 1.05, 1.04 | 1.03, 1.01, 1.00 | -3.8% | better | +3.9% | -5.6% |
+| Blocking mode: run time lost per epoch | 1.178, 0.838, 0.831 | 1.377, 0.995, 1.041 | +24.2% | inside | +15.7% | +3.8% |
+| Blocking mode: stall | 0.553, 0.661, 0.653 | 0.747, 0.790, 0.790 | +21.0% | **worse** | +16.7% | -0.1% |
+| Blocking mode: median recovery | 1.14, 1.00, 1.02 | 1.02, 1.05, 1.03 | +1.0% | inside | +0.0% | +1.0% |
+| Blocking mode: slowest recovery | 1.16, 1.02, 1.12 | 1.08, 1.07, 1.03 | -4.5% | inside | +0.0% | +2.9% |
+| Restart: time to write | 0.101, 0.098, 0.120 | 0.102, 0.108, 0.106 | +5.0% | inside | +28.3% | -10.2% |
+| Restart: longest gap between epochs | 2.374, 2.335, 2.327 | 2.362, 2.353, 2.330 | +0.8% | inside | -0.3% | +2.5% |
+| Restart: sum of the job's stalls | 0.057, 0.053, 0.052 | 0.097, 0.093, 0.092 | +75.5% | **worse** | +90.9% | +10.7% |
+| Restart: bytes read per byte of output | 2.012, 2.012, 2.012 | 2.020, 2.020, 2.020 | +0.4% | **worse** | +0.3% | +0.0% |
+| Restart: bytes written per byte of output | 1.008, 1.008, 1.008 | 1.012, 1.012, 1.012 | +0.4% | **worse** | +0.3% | +0.1% |
+| History: time to open | 0.096, 0.088, 0.084 | 0.081, 0.082, 0.097 | -6.8% | better | -1.2% | +1.2% |
+| History: recovery | 0.320, 0.339, 0.357 | 11.752, 11.744, 11.698 | +3364.3% | **worse** | +3232.8% | +2.1% |
+| Creates per second | 4859, 4482, 4335 | 4273, 4437, 4121 | -4.7% | **worse** | +2.8% | -7.6% |
+| `stat` calls per second | 16252, 14941, 15356 | 15714, 16003, 14133 | +2.3% | inside | -3.1% | +0.4% |
+| Renames per second | 4272, 4061, 4153 | 3470, 3805, 3453 | -16.4% | **worse** | -13.6% | -8.5% |
+| Unlinks per second | 3081, 2702, 5872 | 2679, 3096, 5811 | +0.5% | inside | +99.7% | -47.3% |
+| Job with 1 file | 0.736, 0.734, 0.741 | 0.548, 0.750, 0.748 | +1.6% | **worse** | -13.1% | +22.8% |
+| Job with 2,000 files of 32 KiB | 3.296, 3.479, 3.259 | 3.341, 3.429, 3.277 | +1.4% | inside | +13.6% | -6.5% |
+| Job with 2,000 files and 200 listings | 6.685, 5.431, 5.243 | 11.369, 10.556, 13.189 | +109.3% | **worse** | +99.3% | +10.7% |
+| 1,000 runs of `/bin/true` | 3.315, 3.572, 3.144 | 3.585, 3.793, 3.993 | +14.4% | **worse** | +7.3% | +13.9% |
+
+The restart job saved 4 epochs in all six runs, so its median stall per epoch rose from 13 to 23 ms.
+The restart's peak disk use was 1.0 byte per byte of output in all six runs, and the history's disk use 2.0.
+In the history job, `recovery_completed` followed `node_fenced` by 11.74, 11.74 and 11.69 s, against 0.31, 0.33 and 0.35 s at 4d09dfa5. So the added time follows the fence.
+
+The measurement used two machines. Their virtual CPUs waited for the host for these times, in seconds per run:
+
+| Machine | Workloads | 4d09dfa5 | 005012ca |
+|---|---|---|---|
+| 1 | Background checkpoints, files and process starts | 6.2, 2.1, 1.6 | 10.3, 1.5, 4.2 |
+| 2 | Blocking checkpoints, and recoveries in both modes | 104.2, 0.2, 0.2 | 33.7, 0.2, 0.2 |
+
+The first pair of runs on machine 2 had by far the longest waits, and is included in every median and range.
+Only that pair puts the run time lost in blocking mode inside the range of 4d09dfa5: **005012ca lost more in each of the three pairs**, by 17%, 19% and 25%.
+
+### Changes since 9c48e2e8
+
+005012ca and 9c48e2e8 did not alternate and ran on separate machines, so a difference between them includes that of the machines.
+These medians moved by over 10%. In each case, the ranges of the two commits overlap.
+
+| Figure | 9c48e2e8 | 005012ca | Change | Change of 4d09dfa5's median between the two measurements |
+|---|---|---|---|---|
+| Unlinks per second | 5871 | 3096 | -47.3% | +4.8% |
+| Job with 1 file | 0.609 | 0.748 | +22.8% | +5.0% |
+| 1,000 runs of `/bin/true` | 3.329 | 3.793 | +13.9% | +6.9% |
+| Job with 2,000 files and 200 listings | 10.272 | 11.369 | +10.7% | +5.4% |
+| Restart: sum of the job's stalls | 0.084 | 0.093 | +10.7% | +20.5% |
+| Restart: time to write | 0.118 | 0.106 | -10.2% | +9.8% |
+
+Three medians moved less, but with no overlap: creates per second (7.6% worse), the restart job's longest gap between epochs (2.5% worse)
+and the slowest recovery in background mode (5.6% better). Those of 4d09dfa5 moved by -0.4%, +1.4% and +1.9%.
+The restart's time to write and the job with 2,000 files of 32 KiB, which were worse at 9c48e2e8, are now inside the range of 4d09dfa5.
 
 ## At 9c48e2e8
 
