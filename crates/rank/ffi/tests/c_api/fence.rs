@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use procfs::net::TcpState;
-use procfs::process::{FDTarget, Process};
+use procfs::process::{FDTarget, Process, all_processes};
 use respare_driver::{Job, JobCommand, Mpi, Rank, RankProcess, Signal, get_binary, poll_until};
 
 use crate::support::{
@@ -61,14 +61,18 @@ fn replace_paused_node(workspace: &Workspace, job: &mut Job) -> Result<RankProce
     Ok(old_process)
 }
 
-/// Returns the port of the IPv4 listener of rank 0.
-fn find_port(job: &Job) -> Result<u16> {
-    let process = Process::new(job.get_cluster().ranks[&Rank(0)].pid as i32)?;
+fn list_socket_inodes(process: &Process) -> Result<HashSet<u64>> {
     let inodes = process.fd()?.flatten().filter_map(|descriptor| match descriptor.target {
         FDTarget::Socket(inode) => Some(inode),
         _ => None,
     });
-    let (inodes, mut sockets) = (HashSet::<u64>::from_iter(inodes), process.tcp()?);
+    Ok(inodes.collect())
+}
+
+/// Returns the port of the IPv4 listener of rank 0.
+fn find_port(job: &Job) -> Result<u16> {
+    let process = Process::new(job.get_cluster().ranks[&Rank(0)].pid as i32)?;
+    let (inodes, mut sockets) = (list_socket_inodes(&process)?, process.tcp()?);
     sockets.retain(|socket| socket.state == TcpState::Listen && inodes.contains(&socket.inode));
     sockets.iter().map(|socket| socket.local_address.port()).min().context("MPI has no listener")
 }
@@ -152,7 +156,18 @@ fn privileged_interface_option_selects_the_network_of_every_mpi() -> Result<()> 
         let command = workspace.create_job(workspace.compile_with_mpi(mpi, "reductions.c")?, 3)?;
         let mut job = workspace.start_throttled(&use_hosts(&workspace, command, script)?)?;
         wait_for_saved_step(&mut job, 3).with_context(|| format!("{mpi:?}"))?;
-        let sockets = Process::new(job.get_cluster().ranks[&Rank(0)].pid as i32)?.tcp()?;
+        let cluster = job.get_cluster();
+        let mut sockets = Process::new(cluster.ranks[&Rank(0)].pid as i32)?.tcp()?;
+        // The agents probe every network for packet loss.
+        let agent_pids = Vec::from_iter(cluster.nodes.values().flat_map(|node| node.pid));
+        let processes = all_processes()?.flatten();
+        let others = processes.filter(|process| !agent_pids.contains(&(process.pid as u32)));
+        let inodes =
+            HashSet::<u64>::from_iter(others.flat_map(|it| list_socket_inodes(&it)).flatten());
+        sockets.retain(|socket| inodes.contains(&socket.inode));
+        // MPICH opens no TCP socket between these hosts, which share a kernel.
+        let uses_tcp = !matches!(mpi, Mpi::Mpich4 | Mpi::Mpich5);
+        ensure!(!uses_tcp || !sockets.is_empty(), "{mpi:?} has no TCP socket");
         let addresses = sockets.iter().map(|socket| socket.local_address.to_string());
         let decoy_addresses = Vec::from_iter(addresses.filter(|text| text.starts_with("10.99.")));
         ensure!(decoy_addresses.is_empty(), "{mpi:?} uses {decoy_addresses:?}");
