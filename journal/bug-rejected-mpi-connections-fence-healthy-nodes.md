@@ -32,3 +32,7 @@ so the faulty worker reports its port before a peer is blamed. A program that al
 ## Test
 
 The case `rejected-mpi-connections-fence-healthy-nodes`.
+
+`privileged_interface_option_selects_the_network_of_every_mpi` listed all sockets of a host, so the probe's connections failed it now and then.
+It now omits the agents' sockets, and so also those without an owner. `ss` showed up to 7 overlapping probes with 140 pending connections on a network
+without a link. It also showed that MPICH opens no TCP socket in that test, which therefore checks only the other three libraries.
