@@ -21,4 +21,5 @@ For a file that the power loss has removed, or has left with the time of a write
 None.
 
 ## Test
-The case `second-mount-epochs-grow-without-bound`.
+The case `second-mount-epochs-grow-without-bound`. It can time out on a disk that other work keeps busy, with or without the second
+mount: see [bug-slow-publication-makes-epochs-grow.md](bug-slow-publication-makes-epochs-grow.md).
