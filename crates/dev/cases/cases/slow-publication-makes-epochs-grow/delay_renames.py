@@ -1,4 +1,5 @@
 """Runs the model under respare, delays each rename of its agents with strace, and compares the steps of two epochs."""
+import itertools
 import pathlib
 import subprocess
 import sys
@@ -9,7 +10,7 @@ build_directory, launch_directory, model, delay_milliseconds = sys.argv[1:]
 pathlib.Path(launch_directory, "results").mkdir(parents=True)
 stop_path = pathlib.Path(f"{launch_directory}.stop")
 options = ["--ranks", 3, "--spares", 0, "--checkpoint-interval", "100ms"]
-job = Job(build_directory, launch_directory, options, [model], 100, is_in_place=True, environment={"STOP_FILE": str(stop_path)})
+job = Job(build_directory, launch_directory, options, [model], 300, is_in_place=True, environment={"STOP_FILE": str(stop_path)})
 assert job.wait_for_saved_step(1), job.get_stderr_tail()
 tracers = [subprocess.Popen(["strace", "-qqf", "-o", "/dev/null", "-e", "trace=/^rename", "-e",
                              f"inject=/^rename:delay_enter={delay_milliseconds}ms", "-p", str(event["pid"])])
@@ -19,7 +20,7 @@ first_index = len(job.read_events("epoch_saved"))
 
 def list_durations():
     times = [event["time"] for event in job.read_events("epoch_saved")[first_index:]]
-    return [round(end - start, 1) for start, end in zip(times, times[1:])]
+    return [round(end - start, 1) for start, end in itertools.pairwise(times)]
 
 
 def has_grown():
