@@ -47,8 +47,14 @@ pub fn check_operations(staging: &Path, directory: &Path) -> Result<()> {
     let ignores_case = find_metadata(&probe.join("FIRST"))?.is_some();
     remove_tree_if_present(&probe)?;
     for (feature, result) in results {
-        result
-            .map_err(|error| refuse_file_system(directory, format!("lacks {feature}: {error}")))?;
+        match result.context("test", &probe) {
+            // An outage or a full disk says nothing about the feature.
+            Err(error) if error.may_be_transient() => return Err(error),
+            Err(OutputError::Io { cause, .. }) => {
+                return Err(refuse_file_system(directory, format!("lacks {feature}: {cause}")));
+            }
+            result => result?,
+        }
     }
     if ignores_case {
         return Err(refuse_file_system(directory, "ignores the case of names".into()));

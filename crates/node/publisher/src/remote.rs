@@ -21,6 +21,8 @@ use crate::file_system::check_operations;
 const REMOTE_DIRECTORY: &str = "remote";
 /// It has a link to the mount point for each link in [`REMOTE_DIRECTORY`]. Earlier releases write none.
 const MOUNT_POINTS_DIRECTORY: &str = "remote-mount-points";
+/// It has a link for each anchor that has passed [`check_operations`]. An outage can interrupt that test.
+const TESTED_DIRECTORY: &str = "remote-tested";
 
 /// Links and renames work only between paths for which this is equal. It is valid on one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -99,19 +101,22 @@ impl OutputDirectory {
         self.create_staging_parents(&marker)?;
         let result = symlink(find_mount_point(anchor)?, &marker);
         result.tolerate(ErrorKind::AlreadyExists).context("create", &marker)?;
-        let marker = self.staging.join(REMOTE_DIRECTORY).join(key);
+        let marker = self.staging.join(REMOTE_DIRECTORY).join(&key);
         // The marker comes first: it fails after the job's end, which removes what it names.
         self.create_staging_parents(&marker)?;
         let result = symlink(&staging, &marker).tolerate(ErrorKind::AlreadyExists);
-        let is_new = result.context("create", &marker)?.is_some();
+        result.context("create", &marker)?;
         create_private_directory(&entry).and_then(|()| create_private_directory(&staging))?;
         // The job has ended while this node was paused, so nobody else would remove `entry`.
         if is_absent(&marker) {
             staging.ancestors().take(3).for_each(|path| drop(fs::remove_dir(path)));
             return Err(ErrorKind::NotFound.into()).context("create", &staging);
         }
-        if is_new {
+        let marker = self.staging.join(TESTED_DIRECTORY).join(key);
+        if read_marker(&marker)?.is_none() {
             check_operations(&staging, anchor)?;
+            self.create_staging_parents(&marker)?;
+            symlink(anchor, &marker).tolerate(ErrorKind::AlreadyExists).context("create", &marker)?;
         }
         Ok(staging)
     }

@@ -166,31 +166,8 @@ pub(crate) fn close_file(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_
 }
 
 /// Calls `visit` for each open descriptor. It allocates nothing, so it can run after `vfork`.
-#[inline(never)]
 pub(crate) fn visit_descriptors(mut visit: impl FnMut(c_int)) {
-    const LENGTH_OFFSET: usize = core::mem::offset_of!(libc::dirent64, d_reclen);
-    const NAME_OFFSET: usize = core::mem::offset_of!(libc::dirent64, d_name);
-    let Ok(directory) = OwnedDescriptor::open_path(c"/proc/self/fd", O_RDONLY | libc::O_DIRECTORY)
-    else {
-        return;
-    };
-    let mut block = respare_interpose::TextBuffer::<1024>::new();
-    // SAFETY: the call writes at most `capacity` bytes.
-    let read_entries = |bytes: *mut u8, capacity| unsafe {
-        // The kernel does not write the padding of the entries.
-        bytes.write_bytes(0, capacity);
-        call_unstaged!(libc::SYS_getdents64, directory.get_number(), bytes, capacity)
-    };
-    // SAFETY: `read_entries` initializes all bytes.
-    while unsafe { kernel::fill_text(&mut block, read_entries) }.is_ok() && !block.is_empty() {
-        let mut entries = &block[..];
-        while let Some(&[low, high]) = entries.get(LENGTH_OFFSET..LENGTH_OFFSET + 2) {
-            if entries[NAME_OFFSET] != b'.' {
-                visit(parse_number(&entries[NAME_OFFSET..], 10).0 as c_int);
-            }
-            entries = &entries[u16::from_ne_bytes([low, high]).into()..];
-        }
-    }
+    kernel::visit_names(c"/proc/self/fd", |name| visit(parse_number(name, 10).0 as c_int));
 }
 
 /// Call it when the process ends.

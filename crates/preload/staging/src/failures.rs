@@ -2,14 +2,16 @@
 //! back, since the program may ignore the error. For a change of a protected input it ends.
 
 use core::ffi::{CStr, c_int};
+use core::ops::Range;
 
 use libc::{EDQUOT, EHOSTDOWN, EIO, ENOSPC, ENOTCONN, ESHUTDOWN, ESTALE, ETIMEDOUT};
-use respare_interpose::{Errno, ReturnValue, SavedErrno, get_errno, set_errno};
+use respare_interpose::{Errno, ReturnValue, SavedErrno, get_errno, parse_number, set_errno};
 
 use crate::agent::{CallKind, PathCall};
 use crate::buffers::allocate_path;
+use crate::call_state::ActiveCall;
 use crate::descriptors::{INPUT_FLAG, report_path};
-use crate::environment::LAUNCH_DIRECTORY;
+use crate::environment::{LAUNCH_DIRECTORY, has_agent};
 use crate::kernel;
 use crate::locations::{is_in_protected_directory, is_staging_path, split_staging_path};
 
@@ -69,6 +71,35 @@ pub(crate) fn check_failed_close(path: &CStr, inode: Option<u64>, error: Errno) 
     }
 }
 
+/// Call it if an `msync` of `range` has failed and set `errno`. The kernel returns the error of a write-back
+/// only once, so no later call would.
+#[cold]
+pub(crate) fn check_failed_sync(range: Range<u64>) {
+    let _errno = SavedErrno::save();
+    let error = Errno::get_last();
+    if !has_agent() || !is_outage_error(error) {
+        return;
+    }
+    // An image cannot hold the directory's descriptor.
+    let _call = ActiveCall::begin();
+    let (mut link, mut path) = (allocate_path(), allocate_path());
+    // Each name is the address range of a mapping.
+    kernel::visit_names(c"/proc/self/map_files", |name| {
+        let (start, rest) = parse_number(name, 16);
+        let (end, _) = parse_number(rest.get(1..).unwrap_or_default(), 16);
+        link.clear();
+        if start < range.end
+            && range.start < end
+            && link.append_text(b"/proc/self/map_files/").is_ok()
+            && link.append_text(name).is_ok()
+            && kernel::read_link(link.as_c_str(), &mut path).is_ok()
+        {
+            let inode = kernel::read_path_status(path.as_c_str()).ok().map(|status| status.st_ino);
+            check_failed_close(path.as_c_str(), inode, error);
+        }
+    });
+}
+
 /// Returns the result of `proceed`, which makes `call`. `actual_path` is the path that the agent has
 /// put in place of the program's, if any: a working copy, a published file or an input.
 pub(crate) fn check_path_call<T: ReturnValue>(
@@ -126,7 +157,7 @@ pub(crate) fn check_write_result<T: ReturnValue>(descriptor: c_int, result: T) -
     result
 }
 
-/// Returns `result`, that of an `fstat` of `descriptor`. As for a path, an outage is reported for a
+/// Returns `result`, that of an `fstat` or a seek of `descriptor`. As for a path, an outage is reported for a
 /// working copy, a published file or an input.
 pub(crate) fn check_status_result<T: ReturnValue>(descriptor: c_int, result: T) -> T {
     if result == T::FAILURE && is_outage_error(Errno::get_last()) {

@@ -136,6 +136,34 @@ pub(crate) unsafe fn fill_text<const CAPACITY: usize>(
     result.map(drop)
 }
 
+/// Calls `visit` for each name in the directory `path` that does not start with a dot.
+#[inline(never)]
+pub(crate) fn visit_names(path: &CStr, mut visit: impl FnMut(&[u8])) {
+    const LENGTH_OFFSET: usize = core::mem::offset_of!(libc::dirent64, d_reclen);
+    const NAME_OFFSET: usize = core::mem::offset_of!(libc::dirent64, d_name);
+    let Ok(directory) = OwnedDescriptor::open_path(path, libc::O_RDONLY | libc::O_DIRECTORY)
+    else {
+        return;
+    };
+    let mut block = TextBuffer::<1024>::new();
+    // SAFETY: the call writes at most `capacity` bytes.
+    let read_entries = |bytes: *mut u8, capacity| unsafe {
+        // The kernel does not write the padding of the entries.
+        bytes.write_bytes(0, capacity);
+        call_unstaged!(libc::SYS_getdents64, directory.get_number(), bytes, capacity)
+    };
+    // SAFETY: `read_entries` initializes all bytes.
+    while unsafe { fill_text(&mut block, read_entries) }.is_ok() && !block.is_empty() {
+        let mut entries = &block[..];
+        while let Some(&[low, high]) = entries.get(LENGTH_OFFSET..LENGTH_OFFSET + 2) {
+            if entries[NAME_OFFSET] != b'.' {
+                visit(entries[NAME_OFFSET..].split(|&byte| byte == 0).next().unwrap_or_default());
+            }
+            entries = &entries[u16::from_ne_bytes([low, high]).into()..];
+        }
+    }
+}
+
 pub(crate) fn read_status(descriptor: c_int) -> Result<libc::stat> {
     // SAFETY: the kernel fills the structure.
     unsafe { read_value(|status| call_unstaged!(libc::SYS_fstat, descriptor, status)) }

@@ -7,7 +7,7 @@ use core::sync::atomic::Ordering::SeqCst;
 use core::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
 use libc::{MAP_FAILED, off_t};
-use respare_interpose::{declare_next, export, get_errno};
+use respare_interpose::{declare_next, export, get_errno, interpose};
 
 use crate::agent::{Operation, send_short_report};
 use crate::call_state::ForwardedCall;
@@ -72,6 +72,17 @@ fn remove_ranges(range: Range<usize>) -> bool {
         }
     }
     overlaps
+}
+
+interpose! {
+    fn msync(address: Opaque, size: usize, flags: c_int) -> c_int = |next| {
+        let result = next(address, size, flags);
+        if result < 0 {
+            let start = address.addr() as u64;
+            failures::check_failed_sync(start..start.saturating_add(size as u64));
+        }
+        result
+    };
 }
 
 export! {

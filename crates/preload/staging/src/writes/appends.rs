@@ -16,7 +16,7 @@ use super::{NO_OFFSET, borrow_parts, count_bytes, read_offset};
 use crate::buffers::allocate_path;
 use crate::call_state::{ActiveCall, DisabledCancellation, get_thread_state};
 use crate::environment::{has_agent, is_verify_run};
-use crate::failures::check_write_result;
+use crate::failures::{check_status_result, check_write_result};
 use crate::kernel::{self, Arguments, OwnedDescriptor};
 use crate::streams::{Stream, replace_stream_function};
 use crate::{descriptors, filter, lease};
@@ -131,7 +131,7 @@ fn record_seek(descriptor: c_int, offset: off_t, origin: c_int, result: off_t) -
     if result > 0 && (offset != 0 || origin != libc::SEEK_CUR) {
         record_event(descriptor, RecordKind::Seek);
     }
-    result
+    check_status_result(descriptor, result)
 }
 
 /// A write in progress.

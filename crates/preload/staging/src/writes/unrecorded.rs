@@ -3,7 +3,7 @@
 use core::ffi::{c_int, c_uint};
 
 use libc::off_t;
-use respare_interpose::{Errno, declare_next, export, interpose};
+use respare_interpose::{Errno, SavedErrno, declare_next, export, interpose, set_errno};
 
 use super::appends::invalidate_append_log;
 use crate::failures::{check_preallocation, check_write_result};
@@ -52,8 +52,13 @@ interpose! {
     };
 
     fn posix_fallocate | posix_fallocate64(file: c_int, offset: off_t, length: off_t) -> c_int = |next| {
-        let error = write_unrecorded(file, || next(file, offset, length));
-        check_preallocation(file, Errno(error));
+        let _errno = SavedErrno::save();
+        let error = write_unrecorded(file, || {
+            set_errno(0);
+            next(file, offset, length)
+        });
+        // glibc's emulation returns `EBADF` if its `fstat` fails, and leaves the cause in `errno`.
+        check_preallocation(file, if error == libc::EBADF { Errno::get_last() } else { Errno(error) });
         error
     };
 }
