@@ -12,6 +12,8 @@
 //! ```
 
 mod holders;
+mod open_readers;
+mod unprotected_sources;
 mod unstaged_members;
 
 use std::collections::BTreeMap;
@@ -47,6 +49,7 @@ const UNSTAGED_DIRECTORY: &str = "unstaged";
 const WRITTEN_EXTENSION: &str = "written";
 
 /// A regular file that can belong to a group.
+#[derive(Clone)]
 struct NamedFile {
     name: OutputName,
     /// `None` for an unstaged path.
@@ -110,6 +113,10 @@ pub fn report_missed_write(name: &OutputName, other: &OutputName) -> OutputError
 impl Workspace {
     fn get_copied_links_path(&self) -> PathBuf {
         self.directory.staging.join(DIRECTORY_NAME)
+    }
+
+    fn generate_group_path(&self) -> PathBuf {
+        self.get_copied_links_path().join(generate_unique_name("group"))
     }
 
     fn has_copied_links(&self) -> Result<bool> {
@@ -198,6 +205,7 @@ impl Workspace {
         if read_marker(&marks.join(member.file.get_marker_name()))?.is_some() {
             self.mark_writable(&member.group, file)?;
         }
+        self.copy_reader_marker(member, file)?;
         self.add_member_marker(&member.group, file)?;
         // An unstaged member must be the holder, and a staged one needs the working copy.
         if file.layer.is_some() != member.file.layer.is_some() {
@@ -217,13 +225,13 @@ impl Workspace {
         if source.get_name().is_none()
             && (target.get_name().is_none() || find_temporary_path(source).is_none())
         {
-            return Ok(());
+            return target.get_name().map_or(Ok(()), |_| self.record_source_link(source, target));
         }
         let Some(file) = self.find_named_file(source)? else { return Ok(()) };
         let group = match self.find_member(self.find_named_file(source)?)? {
             Some(member) => self.check_written_member(&member).map(|()| member.group)?,
             None => {
-                let group = self.get_copied_links_path().join(generate_unique_name("group"));
+                let group = self.generate_group_path();
                 // It can be open already.
                 self.mark_writable(&group, &file).map(|()| group)?
             }
@@ -259,7 +267,7 @@ impl Workspace {
         for path in paths {
             let Some(link) = NamedFile::find_unstaged(path)? else { continue };
             let old_group = self.read_revision(&link.get_revision_name())?.map(|it| it.0);
-            let new_group = || self.get_copied_links_path().join(generate_unique_name("group"));
+            let new_group = || self.generate_group_path();
             let group = group.get_or_insert_with(|| old_group.unwrap_or_else(new_group));
             self.add_member(group, &file)?;
             self.add_member(group, &link)?;
@@ -290,11 +298,30 @@ impl Workspace {
         Ok(read_marker(&group.join(format_marker_name(id, name)))?.is_some())
     }
 
+    /// Returns whether the program has linked `left` and `right`, and no other process can have replaced either. A
+    /// published name keeps its identity if one does.
+    pub fn are_unpublished_links(&self, left: &OutputName, right: &OutputName) -> Result<bool> {
+        let find_group = |name| {
+            let Some(member) = self.find_member(self.find_staged_file(name)?)? else {
+                return Ok(None);
+            };
+            let published = self.directory.read_published_identity(name)?;
+            Result::Ok(
+                published.is_none_or(|it| it.inode != member.file.id).then_some(member.group),
+            )
+        };
+        if !self.has_copied_links()? {
+            return Ok(false);
+        }
+        let group = find_group(left)?;
+        Ok(group.is_some() && group == find_group(right)?)
+    }
+
     /// Runs before a rank makes `call`. Follows the opens of all members, and the names of the unstaged ones.
     pub fn check_copied_link_call(
         &mut self,
         call: &PathCall,
-        LocatedCall { source, target }: &LocatedCall,
+        located @ LocatedCall { source, target }: &LocatedCall,
         may_use_files: bool,
     ) -> Result<()> {
         let is_unstaged = |location: &Location| location.get_name().is_none();
@@ -313,6 +340,7 @@ impl Workspace {
         if !is_relevant || !self.has_copied_links()? {
             return Ok(());
         }
+        self.check_source_call(call, located, may_use_files)?;
         // An image installs the content that the file had at the cut.
         if let (Some(Location::Unstaged(source, _)), Location::Unstaged(path, _)) =
             (source, &target.location)
@@ -416,6 +444,7 @@ impl Workspace {
                 )?;
             }
         }
+        self.record_open_readers(member, flags)?;
         if is_write_open(flags) { self.mark_writable(&member.group, &member.file) } else { Ok(()) }
     }
 
@@ -447,6 +476,7 @@ impl Workspace {
     /// group gets the working copy, or else the seals watch it.
     fn release_member(&mut self, member: &Member) -> Result<()> {
         let NamedFile { name, layer, path, .. } = &member.file;
+        self.check_removed_reader(member)?;
         // A seal has checked the program's own writes, so any other change is another process's.
         if layer.is_some_and(|layer| layer != Layer::Staged) {
             return Ok(());

@@ -181,8 +181,11 @@ impl Workspace {
         self.copy_up(name, entry, true)
     }
 
-    /// Returns whether `left` and `right` are links to one published file.
+    /// Returns whether `left` and `right` are links to one published file, or unpublished links of the job.
     pub fn are_hard_links(&self, left: &OutputName, right: &OutputName) -> Result<bool> {
+        if self.are_unpublished_links(left, right)? {
+            return Ok(true);
+        }
         let find_file = |name| {
             self.find_entry(name)?.map_or(Ok(None), |entry| self.find_linked_file(name, &entry))
         };

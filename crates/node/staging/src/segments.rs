@@ -16,6 +16,7 @@ mod attachment;
 mod early_paths;
 mod folding;
 mod links;
+mod mapped_writes;
 mod neighbors;
 mod siblings;
 

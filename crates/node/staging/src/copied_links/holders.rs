@@ -19,7 +19,9 @@ use std::time::{Duration, Instant};
 use respare_output_client::open_files::list_file_mappings;
 use respare_output_client::protocol::{PathCall, ProgramPath};
 use respare_publisher::change_time::ChangeTime;
-use respare_publisher::directory::{find_metadata, read_marker, remove_file_if_present};
+use respare_publisher::directory::{
+    find_metadata, list_directory, read_marker, remove_file_if_present,
+};
 use respare_publisher::error::{IoContext, OutputError, Result};
 use respare_publisher::journal::EventKind;
 use respare_publisher::name::OutputName;
@@ -43,8 +45,12 @@ const STATES_EXTENSION: &str = "states";
 const LOCK_TIMEOUT: Duration = Duration::from_secs(600);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(2);
 
-fn format_state(file: &Metadata) -> String {
-    format!("{}-{}.{}-{:o}", file.len(), file.mtime(), file.mtime_nsec(), file.mode())
+pub(super) fn format_state(file: &Metadata) -> String {
+    format!("{}{:o}", format_content_state(file), file.mode())
+}
+
+fn format_content_state(file: &Metadata) -> String {
+    format!("{}-{}.{}-", file.len(), file.mtime(), file.mtime_nsec())
 }
 
 fn get_state_path(group: &Path, file: &Metadata) -> PathBuf {
@@ -55,12 +61,22 @@ fn has_known_state(group: &Path, file: &NamedFile) -> Result<bool> {
     Ok(read_marker(&get_state_path(group, &file.metadata))?.is_some())
 }
 
+/// Like [`has_known_state`], with any mode.
+fn has_known_content(group: &Path, file: &NamedFile) -> Result<bool> {
+    let (prefix, states) =
+        (format_content_state(&file.metadata), group.with_extension(STATES_EXTENSION));
+    let has_prefix = |path: &PathBuf| {
+        path.file_name().is_some_and(|it| it.as_bytes().starts_with(prefix.as_bytes()))
+    };
+    Ok(list_directory(&states)?.iter().any(has_prefix))
+}
+
 /// Returns whether `group` has had a holder in any generation.
 pub(super) fn has_had_holder(group: &Path) -> Result<bool> {
     Ok(find_metadata(&group.with_extension(STATES_EXTENSION))?.is_some())
 }
 
-fn have_equal_content(left: &NamedFile, right: &NamedFile) -> Result<bool> {
+pub(super) fn have_equal_content(left: &NamedFile, right: &NamedFile) -> Result<bool> {
     Ok(left.metadata.len() == right.metadata.len()
         && compare_files(&left.path, &right.path).context("read", &left.path)?)
 }
@@ -68,6 +84,18 @@ fn have_equal_content(left: &NamedFile, right: &NamedFile) -> Result<bool> {
 /// Another worker can rename a member, or evict its working copy, after its lookup.
 fn repeat_after_rename(error: OutputError) -> OutputError {
     if error.get_io_kind() == Some(ErrorKind::NotFound) { OutputError::Locked } else { error }
+}
+
+pub(super) fn repeat_while_locked(mut work: impl FnMut() -> Result<()>) -> Result<()> {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match work() {
+            Err(OutputError::Locked) if Instant::now() < deadline => {
+                std::thread::sleep(LOCK_RETRY_DELAY)
+            }
+            result => return result,
+        }
+    }
 }
 
 /// A write through a mapping need not change the file's times.
@@ -155,7 +183,7 @@ impl Workspace {
         self.create_marker(&get_state_path(group, file), "equal")
     }
 
-    fn is_member_open(&self, file: &NamedFile) -> Result<bool> {
+    pub(super) fn is_member_open(&self, file: &NamedFile) -> Result<bool> {
         let entry = file.to_entry();
         // The readers of the job's own output get a working copy.
         let is_input = entry.layer != Layer::Staged && !self.is_own_output(&entry)?;
@@ -298,7 +326,7 @@ impl Workspace {
         let mirror = self.find_marked_member(&group.join(mirror.get_marker_name()))?;
         let Some(mirror) = mirror else { return Ok(()) };
         let has_own_state = !has_known_state(group, &mirror)?;
-        if has_own_state && has_known_state(group, holder)?
+        if has_own_state && has_known_content(group, holder)?
             || format_state(&holder.metadata) == format_state(&mirror.metadata)
                 && have_equal_content(holder, &mirror)?
         {
@@ -309,18 +337,29 @@ impl Workspace {
                 false => Err(report_missed_write(&holder.name, name)),
             };
         }
+        self.replace_mirror(group, holder, &mirror).map(drop)
+    }
+
+    /// Replaces the staged `mirror` with a copy of `holder`, whose metadata it returns.
+    pub(super) fn replace_mirror(
+        &mut self,
+        group: &Path,
+        holder: &NamedFile,
+        mirror: &NamedFile,
+    ) -> Result<Metadata> {
+        let name = &mirror.name;
         let path = self.get_staged_path(name);
         self.stage_directory(&name.get_parent().unwrap_or_default())?;
         self.save_parent_times(name)?;
         let copy = self.create_temporary_copy(&path, &holder.to_entry(), true)?;
         let metadata = copy.metadata().context("inspect", &copy)?;
         self.add_known_state(group, &metadata)?;
-        self.write_revision(group, &NamedFile { metadata, ..mirror })?;
+        self.write_revision(group, &NamedFile { metadata: metadata.clone(), ..mirror.clone() })?;
         self.record_change(name, Access::Write, NameEvent::Replace)?;
         self.save_superseded_entry(name)?;
         self.add_event(name, EventKind::Create { is_open: false, is_absent: false })?;
         replace_working_copy(&copy, &path)?;
-        self.record_unsealed_copy(name)
+        self.record_unsealed_copy(name).map(|()| metadata)
     }
 
     /// Gives all mirrors of `group` the current state of its holder, if it has one.
@@ -346,24 +385,13 @@ impl Workspace {
         result.map_err(repeat_after_rename)
     }
 
-    fn update_mirrors_after_lock(&mut self, group: &Path) -> Result<()> {
-        let deadline = Instant::now() + LOCK_TIMEOUT;
-        loop {
-            match self.update_mirrors(group) {
-                Err(OutputError::Locked) if Instant::now() < deadline => {
-                    std::thread::sleep(LOCK_RETRY_DELAY)
-                }
-                result => return result,
-            }
-        }
-    }
-
     /// Runs before this worker lists its names for a seal. `process_ids` are those of the local ranks.
     pub fn update_changed_mirrors(&mut self, process_ids: &[u32]) -> Result<()> {
         if self.initialization.is_repeating {
             return Ok(());
         }
         self.histories.current_stamp = None;
+        self.update_written_sources()?;
         let groups = self.changed_link_groups.get_mut().expect("no holder panics").clone();
         for (group, previous_time) in groups {
             let Some(holder) = self.find_group_holder(&group)? else {
@@ -377,7 +405,7 @@ impl Workspace {
             let is_open = is_open_for_writing(&holder.path, process_ids)?;
             let is_unchanged = previous_time.is_some_and(|it| time.follow(&it));
             if !is_unchanged || !is_open || is_mapped(&holder.path, process_ids)? {
-                self.update_mirrors_after_lock(&group)?;
+                repeat_while_locked(|| self.update_mirrors(&group))?;
             }
             let groups = self.changed_link_groups.get_mut().expect("no holder panics");
             match is_open {

@@ -23,6 +23,7 @@ use respare_publisher::nfs;
 
 use super::SegmentName;
 use super::attachment::{Attachment, Effect, get_marker_path, parse_marker_path};
+use super::mapped_writes::reset_modification_time;
 use crate::workspace::{Entry, Layer, Workspace};
 
 const CHECKSUM_CHUNK_BYTES: u64 = 1 << 20;
@@ -43,7 +44,7 @@ impl Segment {
     fn is_applied(&self) -> bool {
         match self.attachment {
             Some(Attachment { inode, range: None, .. }) => inode == self.metadata.ino(),
-            // `splice_file` sets this time, and every later `write` call changes it.
+            // `reset_modification_time` sets this time, and every later `write` call changes it.
             Some(Attachment { mode, .. }) => {
                 self.metadata.mtime() == 0 && mode == self.metadata.mode()
             }
@@ -392,9 +393,11 @@ impl Workspace {
         };
         let checksum = compute_file_checksum(&segment.path).context("read", &segment.path)?;
         let mode = segment.metadata.mode();
+        let is_private = self.segment_states.get(name).is_some_and(|it| it.writer.is_some());
+        let caller_id = is_private.then_some(self.journal_writer.process_id);
         let append = || {
             let reader = open_for_reading(&segment.path)?;
-            reader.set_modified(SystemTime::UNIX_EPOCH)?;
+            reset_modification_time(&reader, &segment.path, caller_id)?;
             let length = splice_file(reader, &target, &range, &self.root)?;
             if effect != Effect::Extended
                 && segment.attachment.as_ref().is_some_and(|old| old.mode != mode)
