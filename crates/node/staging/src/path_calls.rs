@@ -57,7 +57,7 @@ pub fn reply_with_path(path: PathBuf) -> Reply {
 
 impl Workspace {
     /// Lets `call` see the edits of other processes. Returns whether it must be located again.
-    pub fn refresh_entries(&self, call: &PathCall, located: &LocatedCall) -> Result<bool> {
+    pub fn refresh_entries(&mut self, call: &PathCall, located: &LocatedCall) -> Result<bool> {
         let is_read = matches!(call, PathCall::Open { flags, .. } if !is_truncating(*flags as i32));
         let paths = located.source.iter().map(|source| (source, true));
         let mut is_refreshed = false;
@@ -67,7 +67,7 @@ impl Workspace {
                 is_refreshed |= self.refresh_entry(name, path.entry.as_ref(), is_read)?;
             }
         }
-        Ok(is_refreshed)
+        Ok(self.refresh_source_links(call, located)? || is_refreshed)
     }
 
     /// If `is_repeatable`, exclusive creation succeeds on a name that an earlier generation
