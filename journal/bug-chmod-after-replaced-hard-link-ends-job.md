@@ -21,7 +21,8 @@ Frequency: every run. The control, without the edit, passes. The build before 07
 
 ## Fix
 
-Open.
+`update_mirror` leaves a mirror with a state of its own as it is if the holder's length and time are known, whatever its mode. Cost: a listing in that situation.
+Left, by reading: a change of the time, or a `chmod` of a name that was written after the link, still gives the documented stop.
 
 ## Test
 

@@ -14,9 +14,13 @@ The link is a copy, and joins no group.
 
 ## Fix
 
-Open, and not attempted. The agent does not see the opens of such a file, and no rollback undoes its writes, so it cannot be a holder. A comparison would end jobs whose
-file another process updates.
+`copied_links/unprotected_sources.rs`. The link gets a new copy of a changed source before a call on the link, before the source's rename or removal,
+and at each seal once the program has opened the source for writing. A link that is open or has its own change is skipped, so another process's update stops no job.
+Seals skip the other sources, since a package manager links thousands of files from a cache, which the manual suggests to exempt.
+
+Cost, counted: six markers per such link, one lookup per open or `stat` of a staged file, and a whole copy per epoch that changes the source.
+Left: [a write to the link](bug-write-to-link-misses-unprotected-file.md).
 
 ## Test
 
-The case `link-from-unprotected-directory-misses-write`, which is expected to fail.
+Case `link-from-unprotected-directory-misses-write`.

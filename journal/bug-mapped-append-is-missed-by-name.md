@@ -14,7 +14,10 @@ The second read of the name returns the byte of the first.
 
 ## Fix
 
-Open. Folding compares a checksum. Doing so at each call would read the whole segment for every `stat`; it needs to know whether any node has mapped it.
+An attachment writes back a segment that may be mapped, so that the next store faults and updates its time (`segments/mapped_writes.rs`). On tmpfs, where that has no effect, a segment with
+a writer is copied again at each call.
+
+Cost, counted: one `fdatasync` per attachment while the segment is mapped, shared, or open in another process than the caller; on NFS and Lustre also once it is closed.
 
 ## Test
 

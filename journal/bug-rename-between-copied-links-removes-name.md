@@ -15,10 +15,10 @@ The names are copies, and only published links were recognized as one file.
 
 ## Fix
 
-Open. One attempt was undone: it skipped a rename between two members of a group. A name stays a member when the user
-replaces its file, even by a copy with the same length and time, so the rename was then skipped wrongly
-(`rename-over-replaced-link-is-skipped`). A fix needs the inode with which each member was published.
+The rename is skipped if both names are members of one group, and neither is published with that identity, since no other process can have replaced such a name.
+An earlier attempt without the second condition was undone (`rename-over-replaced-link-is-skipped`). Cost: one lookup per staged rename.
+Left: [published names](bug-rename-between-published-links-removes-name.md).
 
 ## Test
 
-Case `rename-between-copied-links-removes-name`, which is expected to fail.
+Case `rename-between-copied-links-removes-name`.
