@@ -28,7 +28,12 @@ For a mapping without a descriptor, the agent's `nfs::flush_writes` only closes 
 
 ## Fix
 
-Open.
+`msync` is interposed. After an outage error it finds the files of its range in `/proc/self/map_files`, and reports them like a failed close.
+
+For a write-back at `munmap`, the sealer closes a duplicate of each file that it reads, and checks that. It costs two calls per changed
+file and epoch, and a request on FUSE; not timed. An `msync` before each `munmap` was rejected by argument: it would sync scratch mappings.
+
+On FUSE the kernel gives that error to the next close of any descriptor, so by reading, a reader that closes the file before the seal takes it.
 
 ## Test
 

@@ -27,7 +27,8 @@ empty file with status 0 (once; glibc turns that error into `EBADF`, which `chec
 
 ## Fix
 
-Open.
+`record_seek` passes every failed seek to `check_status_result`, as `fstat` does; the streams' seeks go through it too. After `EBADF` from
+`posix_fallocate`, the cause is read from `errno`. A call that succeeds costs no more.
 
 ## Test
 

@@ -25,7 +25,8 @@ Frequency: every run of both variants; control 0. 4d09dfa5 has it.
 
 ## Fix
 
-Open.
+`check_operations` returns a transient error as it is, so the job waits and rolls back. A marker records each anchor that has passed,
+so an interrupted test is repeated. That costs one link per anchor, and a lookup at each later use of it.
 
 ## Test
 

@@ -463,6 +463,8 @@ impl Sealer {
         let is_appended = history.is_appended;
 
         let source = BlockReader::open(&entry.path)?;
+        // The next close gets the error of a write-back at `munmap` or at an exit, which no call has returned.
+        source.file.try_clone().and_then(nfs::close_file).context("write", &entry.path)?;
         if usage.is_open {
             nfs::bypass_page_cache(&source.file).context("open", &entry.path)?;
         }

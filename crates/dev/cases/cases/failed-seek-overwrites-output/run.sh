@@ -9,7 +9,7 @@ mpicc.mpich -O1 -D_GNU_SOURCE -I"$common_directory" "$case_directory/model.c" -o
 # The errors last for that one call of the first generation, which makes up to three requests.
 fault_count=100
 [ -z "${CONTROL:-}" ] || fault_count=0
-for variant in lseek fseek; do
+for variant in lseek fseek fallocate; do
     directory=$work_directory/$variant
     mkdir "$directory"
     printf 'day1\nday2\n' > "$directory/history"
