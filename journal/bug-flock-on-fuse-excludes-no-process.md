@@ -1,4 +1,4 @@
-# Flock on fuse excludes no process
+# Flock on FUSE excludes no process
 
 ## Found by
 
@@ -6,24 +6,26 @@ Design review, then a tester.
 
 ## Symptom
 
-No fault. A job on one host runs on a FUSE file system that implements `flock` itself, and its program locks an existing
-file.
-
-Expected: another process's `flock --nonblock` fails, as under `mpiexec`. Got: both hold the exclusive lock. The file
-system's trace shows no `flock` of the published file.
-
-Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
+No fault. A job on one host runs on a FUSE file system that implements `flock` itself, and its program locks an existing file.
+Another process's `flock --nonblock` succeeds too, so both hold the exclusive lock.
 
 ## Cause
 
-`update_locks` in staging/src/file_locks/table.rs learns of locks from `/proc/PID/fdinfo`, and the kernel lists none
-that a FUSE server holds (inferred from the trace).
+`update_locks` in staging/src/file_locks/table.rs learns of locks from `/proc/PID/fdinfo`, and the kernel lists none that a FUSE
+server holds.
 
 ## Fix
 
-Open. The finder proposes: If a successful call leaves no lock in `fdinfo`, take the lock from the request, or stop the
-job. A restore probably loses such a lock too; that was not run.
+The request says what it has done to the descriptor's `flock`. If the kernel lists none and the file is on FUSE, the agent records
+it for all descriptors of that description (file_locks/unlisted.rs), until a release or their close.
+
+Left: a restore loses such a lock (`restore-loses-flock-on-fuse`). By reading, the record locks of such a server are missed too,
+and so is a duplicate that is made after the call once the others are closed.
+
+## Cost
+
+Counted: one more read of `fdinfo` per `flock`. The message from a process to its own agent has two more fields.
 
 ## Test
 
-Case `flock-on-fuse-excludes-no-process`, which is expected to fail.
+Case `flock-on-fuse-excludes-no-process`, which also checks both kinds of release.

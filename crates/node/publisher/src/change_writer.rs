@@ -199,6 +199,7 @@ impl<'a> ChangeWriter<'a> {
 
     pub(crate) fn apply_change(&mut self, change: &Change) -> Result<()> {
         let Change { name, kind, .. } = change;
+        self.directory.check_not_renamed(name)?;
         let path = self.directory.get_published_path(name);
         let parent = name.get_parent().unwrap_or_default();
         let old_entry = self.directory.find_published_metadata(name)?;
@@ -577,6 +578,7 @@ impl<'a> ChangeWriter<'a> {
 
     /// Prepares the published directory `name` for a change of its entries.
     pub(crate) fn change_directory(&mut self, name: &OutputName) -> Result<()> {
+        self.directory.check_not_renamed(name)?;
         self.durability.add_directory(self.directory.get_published_path(name));
         self.make_directory(name, None, None)?;
         self.lock.make_directory_writable(name)
@@ -616,6 +618,7 @@ impl<'a> ChangeWriter<'a> {
         extended_attributes: Option<&ExtendedAttributes>,
     ) -> Result<()> {
         let parent = name.get_parent().filter(|_| self.checked_directories.insert(name.clone()));
+        let parent = parent.filter(|_| !self.directory.renamed_directories.contains_name(name));
         let Some(parent) = parent else { return Ok(()) };
         self.make_directory(&parent, None, None)?;
         let path = self.directory.get_published_path(name);

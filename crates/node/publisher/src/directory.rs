@@ -42,6 +42,7 @@ use crate::identity_tables::TableCache;
 use crate::long_markers::resolve_marker;
 use crate::name::OutputName;
 use crate::nfs;
+use crate::renamed_directories::RenamedDirectories;
 
 pub const UNPUBLISHED_DIRECTORY: &str = "unpublished";
 pub const LOCKS_DIRECTORY: &str = "locks";
@@ -65,6 +66,7 @@ pub struct OutputDirectory {
     pub(crate) identity_tables: TableCache,
     /// The directory that stands for `/` when outside names are published.
     outside_root: PathBuf,
+    pub(crate) renamed_directories: RenamedDirectories,
 }
 
 impl OutputDirectory {
@@ -76,8 +78,17 @@ impl OutputDirectory {
         let capture = Some(get_capture_path(path)).filter(|capture| is_present(capture));
         let outside_root = capture.unwrap_or("/".into());
         let (local_staging, identity_tables) = (get_staging_path(&staging, job_id), <_>::default());
-        let state_root = path.into();
-        Self { root, state_root, staging, local_staging, job_id, identity_tables, outside_root }
+        let (state_root, renamed_directories) = (path.into(), RenamedDirectories::default());
+        Self {
+            root,
+            state_root,
+            staging,
+            local_staging,
+            job_id,
+            identity_tables,
+            outside_root,
+            renamed_directories,
+        }
     }
 
     pub fn get_hidden_path(&self, name: impl AsRef<Path>) -> PathBuf {
@@ -164,6 +175,9 @@ impl OutputDirectory {
 
     /// Returns where the name with the path `name` is published.
     pub(crate) fn resolve_name(&self, name: &Path) -> PathBuf {
+        if let Some(path) = self.renamed_directories.find_new_path(name) {
+            return path;
+        }
         name.strip_prefix("/").map_or(self.root.join(name), |rest| self.outside_root.join(rest))
     }
 

@@ -83,13 +83,15 @@ impl DirectoryVersion {
     }
 
     pub fn read_marker(path: &Path) -> Result<Option<Self>> {
-        let value = read_marker(path)?.unwrap_or_default();
-        let text = value.to_string_lossy();
+        Ok(Self::parse(&read_marker(path)?.unwrap_or_default().to_string_lossy()))
+    }
+
+    pub(crate) fn parse(text: &str) -> Option<Self> {
         let mut numbers = text.split(' ').flat_map(str::parse::<u64>);
-        Ok(numbers.next().map(|identity| {
+        numbers.next().map(|identity| {
             let inode = numbers.next().zip(numbers.next());
             Self { identity, inode: inode.map(|(number, checksum)| InodeId { number, checksum }) }
-        }))
+        })
     }
 }
 

@@ -39,6 +39,7 @@ use crate::plans::{
 use crate::publication_marker::{create_publication_marker, remove_publication_marker};
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Batch, OutputRecord};
+use crate::renamed_directories::RenamedDirectories;
 use crate::sealed_content::verify_files;
 use crate::stdout_publisher::{StdoutSink, detach_logs, send_to_sink, write_logs};
 
@@ -82,11 +83,12 @@ pub struct Publisher {
 
 impl Publisher {
     pub fn new(
-        directory: OutputDirectory,
+        mut directory: OutputDirectory,
         worker_index: u32,
         sink: Option<StdoutSink>,
         is_stopped: Arc<AtomicBool>,
     ) -> Self {
+        directory.renamed_directories = RenamedDirectories::default();
         Self {
             directory,
             worker_index,
@@ -286,6 +288,17 @@ impl Publisher {
         files: impl Iterator<Item = &'a PlanFile>,
         is_late: bool,
     ) -> Result<()> {
+        let result = self.read_and_apply_plans(epoch, files, is_late);
+        self.directory.renamed_directories.clear_table();
+        result
+    }
+
+    fn read_and_apply_plans<'a>(
+        &mut self,
+        epoch: Epoch,
+        files: impl Iterator<Item = &'a PlanFile>,
+        is_late: bool,
+    ) -> Result<()> {
         let directory = &self.directory;
         let (mut changes, mut saved_at) = (Vec::new(), FileTime::default());
         let (mut journal, mut base_inodes, mut is_legacy) = (Journal::default(), Vec::new(), false);
@@ -303,6 +316,12 @@ impl Publisher {
         redirect_patches(directory, epoch, &mut changes, &mut journal)?;
         if is_late && abandon_relocated_epoch(directory, epoch, &changes, &journal)? {
             return Ok(());
+        }
+        // In a copy of the launch directory, a search would find the directories of the original.
+        if !is_late {
+            let start_time = Instant::now();
+            directory.find_renamed_directories(epoch, &changes)?;
+            self.search_time += start_time.elapsed();
         }
         let lock = acquire_lock(&mut self.lock, directory)?;
         if lock.get_progress()? >= epoch {

@@ -6,17 +6,15 @@
 //! An image has only the name of a handle. The marker `held-directories/KEY-GENERATION-EPOCH-WORKER` therefore has
 //! the [`DirectoryVersion`] that was held under a name at that seal.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsStr;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
-use respare_output_client::open_files::HIDDEN_DIRECTORY;
 use respare_output_client::protocol::{PathCall, ProgramPath};
 use respare_publisher::directory::remove_file_if_present;
 use respare_publisher::directory_inodes::{DirectoryVersion, InodeId};
+use respare_publisher::directory_search::{SearchLimits, search_directory};
 use respare_publisher::error::{OutputError, Result};
 use respare_publisher::name::OutputName;
 use respare_types::{Epoch, Generation};
@@ -29,21 +27,6 @@ use crate::timeline::Clients;
 use crate::workspace::Workspace;
 
 const MARKERS_DIRECTORY: &str = "held-directories";
-/// All calls of this worker wait for a search, which lasts this long if the directory has been removed.
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// The limits of a search for a renamed directory.
-#[derive(Clone, Copy)]
-struct SearchLimits {
-    deadline: Instant,
-    is_recursive: bool,
-}
-
-impl SearchLimits {
-    fn start_search() -> Self {
-        Self { deadline: Instant::now() + SEARCH_TIMEOUT, is_recursive: true }
-    }
-}
 
 #[derive(Clone)]
 struct HeldDirectory {
@@ -90,58 +73,9 @@ impl HeldDirectories {
     }
 }
 
-/// Searches for the directory with `inode`, which was at `path`: where a rename of it or of an ancestor within the
-/// same parent has left it, and then, if `is_recursive`, below each ancestor on its file system.
-fn search_directory(path: &Path, inode: InodeId, limits: SearchLimits) -> Option<PathBuf> {
-    let SearchLimits { deadline, is_recursive } = limits;
-    if Instant::now() >= deadline {
-        return None;
-    }
-    let has_inode = |path: &Path| {
-        let metadata = path.symlink_metadata().ok().filter(|it| it.ino() == inode.number);
-        metadata.and_then(|metadata| InodeId::read(path, &metadata)) == Some(inode)
-    };
-    // The user may lack the permission for a part of the tree.
-    let list_subdirectories = |directory: &Path| {
-        let entries = directory.read_dir().into_iter().flatten().flatten();
-        entries.take_while(move |_| Instant::now() < deadline).filter(|entry| {
-            entry.file_type().is_ok_and(|it| it.is_dir())
-                && !entry.file_name().as_bytes().starts_with(HIDDEN_DIRECTORY.as_bytes())
-        })
-    };
-    let find_device = |path: &Path| path.symlink_metadata().ok().map(|it| it.dev());
-    let ancestors = path.ancestors().skip(1).skip_while(|it| !it.is_dir());
-    let device = ancestors.clone().next().and_then(find_device);
-    let ancestors = Vec::from_iter(ancestors.take_while(|it| find_device(it) == device));
-    for ancestor in &ancestors {
-        let rest = path.strip_prefix(ancestor).ok()?.iter().skip(1);
-        let mut paths = list_subdirectories(ancestor)
-            .map(|entry| rest.clone().fold(entry.path(), |path, name| path.join(name)));
-        if let Some(path) = paths.find(|path| has_inode(path)) {
-            return path.canonicalize().ok();
-        }
-    }
-    for (index, ancestor) in ancestors.iter().enumerate().filter(|_| is_recursive) {
-        let searched_tree = index.checked_sub(1).map(|index| ancestors[index]);
-        let mut queue = VecDeque::from([ancestor.to_path_buf()]);
-        while let Some(directory) = queue.pop_front().filter(|_| Instant::now() < deadline) {
-            if Some(&*directory) == searched_tree || find_device(&directory) != device {
-                continue;
-            }
-            for entry in list_subdirectories(&directory) {
-                if entry.ino() == inode.number && has_inode(&entry.path()) {
-                    return entry.path().canonicalize().ok();
-                }
-                queue.push_back(entry.path());
-            }
-        }
-    }
-    None
-}
-
 impl Workspace {
     /// In a separate output directory, a rename moves only a part of what the program sees.
-    fn is_published_in_place(&self, name: &OutputName) -> bool {
+    pub fn is_published_in_place(&self, name: &OutputName) -> bool {
         !name.is_root()
             && self.is_shared_file_system
             && self.directory.get_published_path(name)
@@ -212,7 +146,7 @@ impl Workspace {
     }
 
     /// Returns the present name of the directory with `inode`, which has lost the published `name`.
-    fn search_new_name(
+    pub fn search_new_name(
         &self,
         name: &OutputName,
         inode: InodeId,
@@ -256,8 +190,11 @@ impl Workspace {
         if name == held.name {
             held.apply_renames(renames);
         } else {
+            // Under the new name, a call would miss the sealed changes too.
+            let has_changes =
+                held.has_changes || self.directory.has_unpublished_entries(&held.name)?;
             let outdated_name = &mut self.held_directories.outdated_name;
-            *outdated_name = outdated_name.take().or(held.has_changes.then_some(held.name));
+            *outdated_name = outdated_name.take().or(has_changes.then_some(held.name));
             let (inode, job_name) = (held.version.inode, apply_renames(&name, renames));
             held = self.describe_directory(job_name.as_ref().unwrap_or(&name))?;
             (held.is_renamed, held.version.inode) = (true, inode.filter(|_| job_name.is_none()));
@@ -353,13 +290,39 @@ impl Workspace {
         self.directory.staging.join(MARKERS_DIRECTORY).join(file_name)
     }
 
+    /// Lets the publisher follow a rename of the `changed` directories, or of their ancestors in the launch directory.
+    fn record_held_changes<'a>(
+        &mut self,
+        changed: impl Iterator<Item = &'a HeldDirectory>,
+        seal: (Generation, Epoch),
+    ) -> Result<()> {
+        let (mut versions, mut ancestors) = (HashMap::new(), BTreeSet::new());
+        for held in changed.filter(|held| held.version.inode.is_some()) {
+            versions.insert(held.name.clone(), held.version);
+            let names = std::iter::successors(held.name.get_parent(), OutputName::get_parent);
+            ancestors.extend(names.filter(|name| !name.is_root() && !name.is_outside()));
+        }
+        for name in ancestors {
+            let version = self.describe_directory(&name)?.version;
+            versions.entry(name).or_insert(version);
+        }
+        for (name, version) in versions {
+            let marker =
+                self.directory.record_changed_directory(seal, self.worker_index, &name, version)?;
+            self.held_directories.markers.push((seal.1, marker));
+        }
+        Ok(())
+    }
+
     /// Forgets the handles that `clients` no longer hold, and saves the others for a restore of `epoch`.
     pub fn seal_held_directories(
         &mut self,
         clients: &Clients,
         (generation, epoch): (Generation, Epoch),
         published_epoch: Epoch,
+        is_final: bool,
     ) -> Result<()> {
+        self.directory_changes.record_seal(epoch, published_epoch);
         let markers = self.held_directories.markers.extract_if(.., |it| it.0 < published_epoch);
         Vec::from_iter(markers).iter().try_for_each(|(_, path)| remove_file_if_present(path))?;
         if self.held_directories.by_id.is_empty() {
@@ -367,6 +330,11 @@ impl Workspace {
         }
         let links = self.list_held_directories(clients.values());
         let mut by_id = std::mem::take(&mut self.held_directories.by_id);
+        // A directory that the program has left can be one that a consumer takes with the files that it has then.
+        let changed = by_id.iter().filter(|(id, held)| {
+            held.has_changes && !held.is_lost && (is_final || links.contains_key(id))
+        });
+        self.record_held_changes(changed.map(|(_, held)| held), (generation, epoch))?;
         by_id.retain(|id, _| links.contains_key(id));
         let mut versions = HashMap::<_, Option<_>>::new();
         for held in by_id.values_mut().filter(|held| !held.is_lost) {

@@ -279,11 +279,16 @@ impl Server {
                 {
                     tracing::debug!("{error}");
                 }
-                let workspace = self.create_workspace(
+                let resumed_epoch = plan.resume.map_or(Epoch(0), |resume| resume.epoch);
+                let directory_changes = old_timeline
+                    .as_mut()
+                    .map(|old| old.workspace.directory_changes.roll_back_to(resumed_epoch));
+                let mut workspace = self.create_workspace(
                     plan.generation,
                     plan.worker_index,
                     plan.shared_file_system,
                 );
+                workspace.directory_changes = directory_changes.unwrap_or_default();
                 let sender = self.sender.clone();
                 self.file_locks.start_generation(
                     plan.resume.map_or(0..0, |_| ranks.clone()),
@@ -297,15 +302,14 @@ impl Server {
                 self.other_jobs = OtherJobs::start(&timeline.workspace, move || {
                     sender.send(Command::RequestEpoch)
                 })?;
-                let epoch = plan.resume.map_or(Epoch(0), |resume| resume.epoch);
                 if plan.worker_index == 0 && plan.shared_file_system {
                     respare_publisher::discard_unsaved_epochs(
                         &self.directory,
                         plan.generation,
-                        epoch,
+                        resumed_epoch,
                     )?;
                 }
-                timeline.workspace.undo_earlier_imports(plan.generation, epoch)?;
+                timeline.workspace.undo_earlier_imports(plan.generation, resumed_epoch)?;
                 timeline.workspace.start_initialization(&plan)?;
             }
             (Command::AddClient { client_id, mut client }, _) => {
@@ -621,6 +625,7 @@ impl Server {
         let resumed_seal = resumed_seal.zip(timeline.resumed_epoch).filter(|_| is_current);
         let workspace = old_workspace.as_mut().unwrap_or(&mut timeline.workspace);
         workspace.journal_writer.process_id = call.process_id;
+        workspace.directory_changes.rank = (!is_reinitializing).then_some(client.rank);
         workspace.initialization.select_view(Some((client, call.process_id)));
         // The holder of an old generation's lock may be dead.
         let refuse_old_lock = |error| match error {

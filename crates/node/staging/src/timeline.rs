@@ -349,7 +349,13 @@ impl Timeline {
                 if let Round::Seal(epoch) = round {
                     self.workspace.seal_imports(Some(epoch))?;
                     let seal = (self.generation, epoch);
-                    self.workspace.seal_held_directories(clients, seal, self.published_epoch)?;
+                    let is_final = self.pending_seals.get(&epoch).is_some_and(|seal| seal.is_final);
+                    self.workspace.seal_held_directories(
+                        clients,
+                        seal,
+                        self.published_epoch,
+                        is_final,
+                    )?;
                     self.finish_seal(epoch, clients)
                 } else {
                     self.workspace.seal_imports(None)?;

@@ -51,6 +51,7 @@ use respare_types::{Epoch, Generation};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+use crate::directory_changes::DirectoryChanges;
 use crate::directory_handles::DirectoryHandles;
 use crate::held_directories::HeldDirectories;
 use crate::histories::Histories;
@@ -120,6 +121,7 @@ pub struct Workspace {
     pub read_names: HashSet<OutputName>,
     /// The directories for which this worker has called `record_input_directory`.
     pub recorded_input_directories: BTreeSet<OutputName>,
+    pub directory_changes: DirectoryChanges,
     pub histories: Histories,
     pub journal_writer: JournalWriter,
     pub initialization: Initialization,
@@ -167,6 +169,7 @@ impl Workspace {
             held_orphans: BTreeSet::new(),
             removed_links: Vec::new(),
             changed_link_groups: Mutex::default(),
+            directory_changes: DirectoryChanges::default(),
             histories: Histories::default(),
             journal_writer: JournalWriter::default(),
             initialization: Initialization::default(),

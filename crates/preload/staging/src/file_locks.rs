@@ -33,8 +33,16 @@ enum LockCall {
     Extend,
     Test,
     ResolveConflict,
-    ExtendBlocking,
     Transfer,
+}
+
+/// The variants of `FlockChange` in `protocol.rs`.
+#[derive(Clone, Copy)]
+enum FlockChange {
+    Unchanged,
+    Release,
+    Shared,
+    Exclusive,
 }
 
 /// The variants of `LockKind` in `file_lock.rs`.
@@ -169,13 +177,7 @@ impl LockRequest {
         ];
         let _call = ForwardedCall::begin();
         let mut message = Message::new();
-        let outcome = message.send_lock_call(
-            if matches!(call, LockCall::Extend | LockCall::ExtendBlocking) {
-                &fields[..2]
-            } else {
-                &fields
-            },
-        )?;
+        let outcome = message.send_lock_call(&fields)?;
         let conflict = message.get_payload().and_then(|bytes| {
             let [lock_type, start, length, owner] =
                 bytes.as_chunks().0.first_chunk()?.map(i64::from_ne_bytes);
@@ -185,6 +187,21 @@ impl LockRequest {
             })
         });
         Ok((outcome, conflict))
+    }
+
+    /// Reports that this request has been applied.
+    #[inline(never)]
+    fn extend_lock(&self, is_blocking: bool) -> Result<Outcome> {
+        let change = match (self.kind, self.get_type()) {
+            (LockKind::Flock, F_WRLCK) => FlockChange::Exclusive,
+            (LockKind::Flock, F_RDLCK) => FlockChange::Shared,
+            (LockKind::Flock, _) => FlockChange::Release,
+            _ => FlockChange::Unchanged,
+        };
+        let fields =
+            [self.descriptor as u64, LockCall::Extend as u64, is_blocking.into(), change as u64];
+        let _call = ForwardedCall::begin();
+        Message::new().send_lock_call(&fields)
     }
 
     fn try_lock(self, lock: libc::flock) {
@@ -219,20 +236,19 @@ impl LockRequest {
             Some(MAX_RETRY_NANOSECONDS.min(2 * delay))
         }) {
             self.apply_lock(waits)?;
-            let call =
-                if waits && !is_release { LockCall::ExtendBlocking } else { LockCall::Extend };
-            let error = match self.forward_lock(call) {
+            let error = match self.extend_lock(waits && !is_release) {
                 // These errors say that this generation has ended.
                 Ok(_) | Err(Errno(libc::EIO | libc::ESTALE)) => break,
                 Err(_) if is_release => break,
                 Err(error) => Errno(if error.0 == EAGAIN { EAGAIN } else { ENOLCK }),
             };
+            let lock = libc::flock { l_type: F_UNLCK as _, ..self.lock };
             if has_details {
                 self.reset_locks(&details);
             } else {
-                self.try_lock(libc::flock { l_type: F_UNLCK as _, ..self.lock });
+                self.try_lock(lock);
             }
-            let _ = self.forward_lock(LockCall::Extend);
+            let _ = Self { lock, ..self }.extend_lock(false);
             if !waits || error.0 != EAGAIN {
                 return Err(error);
             }
@@ -318,7 +334,7 @@ pub(crate) fn replace_locked_descriptor(descriptor: c_int, copy: c_int) -> Resul
             create_request(kind).reset_locks(&details);
         }
         if is_in_staging(descriptor) {
-            let _ = create_request(LockKind::Flock).forward_lock(LockCall::Extend);
+            let _ = create_request(LockKind::Posix).extend_lock(false);
         }
     }
     Ok(())

@@ -128,17 +128,28 @@ pub enum Operation {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LockCall {
     /// The process has changed its locks on a working copy or a listing. After `EAGAIN` it undoes that.
-    Extend,
+    Extend {
+        /// Whether the call waits for its lock.
+        is_blocking: bool,
+        flock: FlockChange,
+    },
     /// `F_GETLK` has found no conflict on a working copy. Answered with the type, start, length and
     /// process id of one on the published file, each a native `i64`, or else with [`Reply::Done`].
     Test(Lock),
     /// A lock on a file outside the staging directories has a conflict. After [`Reply::Done`] it counts as
     /// acquired, since a fenced agent holds it. Otherwise the process repeats its call.
     ResolveConflict(Lock),
-    /// [`Self::Extend`] after a call that waits for its lock.
-    ExtendBlocking,
     /// [`Self::Extend`] for a private view, which is about to replace the locked listing with this descriptor.
     Transfer(u32),
+}
+
+/// What a call has done to the `flock` of its descriptor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FlockChange {
+    Unchanged,
+    Release,
+    Shared,
+    Exclusive,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -20,7 +20,10 @@ fn get_marker_path(directory: &OutputDirectory, generation: Generation) -> PathB
     directory.staging.join(format!("last-epoch-{generation}"))
 }
 
-fn read_last_epoch(directory: &OutputDirectory, generation: Generation) -> Result<Option<Epoch>> {
+pub(crate) fn read_last_epoch(
+    directory: &OutputDirectory,
+    generation: Generation,
+) -> Result<Option<Epoch>> {
     Ok(read_number_marker(&get_marker_path(directory, generation))?.map(Epoch))
 }
 
