@@ -14,9 +14,13 @@ An image holds the file under at most 16 MiB of modified pages.
 
 ## Fix
 
-Open. Without that limit, the image of every program that modifies such a mapping would double, although almost none discards its
-changes.
+The limit is now a sixteenth of the rank's share of the node's available memory, and at least 16 MiB (`compute_max_hidden_bytes`).
+Without any limit, the copies that a cut makes could get a rank killed that works today.
+
+Cost: the image holds the file's non-zero pages under all modified ones, unpacked, and each cut reads them.
+
+Left: [more pages than that, or a limit on the address space](bug-data-limit-discards-private-mapping-to-zeros.md).
 
 ## Test
 
-Case `large-private-mapping-discards-to-zeros`, which is expected to fail.
+Case `large-private-mapping-discards-to-zeros`.

@@ -21,8 +21,14 @@ the notification. Until then a signal ends it with `ERESTARTSYS`. One thread ser
 
 ## Fix
 
-Open.
+Narrowed, but open. A second thread now receives each notification at once, so the window no longer lasts for another process's
+copy. It still lasts until that thread has woken, and the case's timer of 200 microseconds hits it in every run. Linux has no flag
+that closes it. `SECCOMP_RET_TRACE` cannot be interrupted, but would make `verify` the tracer of every process, where an ignored
+signal interrupts `epoll_wait`. Removing the filter would again leave the user's outside files changed, which is worse than a
+failed `verify`.
+
+Cost: one more wake-up per intercepted call.
 
 ## Test
 
-Case `verify-interrupts-open-with-signal`.
+Case `verify-interrupts-open-during-other-copy` passes. `verify-interrupts-open-with-signal` is expected to fail.

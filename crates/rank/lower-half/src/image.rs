@@ -202,11 +202,15 @@ impl Imager {
         let temporary_paths = require_success(STAGE_OUTPUT, output.list_temporary_paths());
         let temporary_paths = &self.mpi_inputs.add_removed_paths(temporary_paths);
         let is_shared_in_tree = |inode| members.files.has_mapping(inode);
+        let node = &self.link.get_control().late_cut;
+        let free_bytes =
+            node.available_bytes.load(Relaxed) / node.local_rank_count.load(Relaxed).max(1);
         let mut memory = capture_memory(
             &mut self.catalog,
             temporary_paths,
             output.list_mappings(),
             is_shared_in_tree,
+            free_bytes as usize,
         )
         .inspect_err(|_| self.skip_image())
         .map_err(|obstacle| RankMessage::CutRefused { obstacle, is_transient: false })?;

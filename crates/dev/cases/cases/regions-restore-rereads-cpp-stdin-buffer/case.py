@@ -17,4 +17,8 @@ if result[0] == 2 and "at a checkpoint call" in job.get_stderr_tail(5):
     print("RIGHT: the job refuses the open stream")
 else:
     compare_values("sum of stdin", (0, "820"), result)
+
+job = Job(work_directory, work_directory / "initialization", options, [model, "initialization"], gate_steps=[20])
+kill_first_worker(job, 20)
+compare_values("a stream that only the initialization reads", (0, "280"), get_job_result(job))
 exit_with_result()

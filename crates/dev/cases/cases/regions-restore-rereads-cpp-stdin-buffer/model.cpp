@@ -7,10 +7,12 @@ int main(int argc, char **argv) {
     initialize_model(argc, argv);
     std::ifstream input("/dev/stdin");
     REQUIRE(input >> number);
+    if (is_variant("initialization"))
+        for (int index = 0; index < 7; index++) REQUIRE(input >> number);
     value = 0;
     for (restore_model(); step < 40; step++) {
         checkpoint_model();
-        REQUIRE(input >> number);
+        REQUIRE(is_variant("initialization") || input >> number);
         value += number;
     }
     printf("%.0f\n", value);

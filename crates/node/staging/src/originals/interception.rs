@@ -11,7 +11,7 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
 use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, BPF_W, c_long, sock_filter};
 use respare_publisher::directory::HIDDEN_DIRECTORY;
@@ -205,19 +205,8 @@ impl Interceptor {
         None
     }
 
-    fn serve_calls(mut self, listener: OwnedFd) {
-        loop {
-            // SAFETY: zeros are valid for this structure, which the kernel requires and then fills.
-            let (call, status) = unsafe {
-                let mut call: libc::seccomp_notif = std::mem::zeroed();
-                let status =
-                    libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call);
-                (call, status)
-            };
-            // A signal has interrupted this thread or the caller.
-            if status != 0 {
-                continue;
-            }
+    fn serve_calls(mut self, calls: mpsc::Receiver<(Arc<OwnedFd>, libc::seccomp_notif)>) {
+        for (listener, call) in calls {
             let (error, flags) = match self.serve_call(&call) {
                 Some(errno) => (-errno, 0),
                 None => (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
@@ -230,6 +219,24 @@ impl Interceptor {
             while send_reply() != 0
                 && io::Error::last_os_error().kind() == io::ErrorKind::Interrupted
             {}
+        }
+    }
+}
+
+/// A signal interrupts a call until it is received, so this does not wait for the copy of an earlier one.
+fn receive_calls(listener: OwnedFd, sender: mpsc::Sender<(Arc<OwnedFd>, libc::seccomp_notif)>) {
+    let listener = Arc::new(listener);
+    loop {
+        // SAFETY: zeros are valid for this structure, which the kernel requires and then fills.
+        let (call, status) = unsafe {
+            let mut call: libc::seccomp_notif = std::mem::zeroed();
+            let status =
+                libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call);
+            (call, status)
+        };
+        // The call fails if a signal has interrupted this thread or the caller.
+        if status == 0 && sender.send((listener.clone(), call)).is_err() {
+            return;
         }
     }
 }
@@ -251,8 +258,11 @@ impl Originals {
             report_warning,
         };
         let (sender, receiver) = mpsc::channel();
-        // The thread must not inherit the filter.
-        let serve = move || receiver.recv().map(|listener| interceptor.serve_calls(listener));
+        let (call_sender, call_receiver) = mpsc::channel();
+        // The threads must not inherit the filter.
+        let receive = move || receiver.recv().map(|listener| receive_calls(listener, call_sender));
+        std::thread::Builder::new().name("notifications".into()).spawn(receive)?;
+        let serve = move || interceptor.serve_calls(call_receiver);
         std::thread::Builder::new().name("originals".into()).spawn(serve)?;
         sender.send(install_filter()?).map_err(io::Error::other)
     }

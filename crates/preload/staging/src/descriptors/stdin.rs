@@ -2,15 +2,22 @@
 //! does for the pipe of `mpiexec`, so it returns a duplicate.
 
 use core::ffi::{CStr, c_int};
+use core::sync::atomic::AtomicI32;
 use core::sync::atomic::Ordering::Relaxed;
 
 use libc::STDIN_FILENO;
 use respare_interpose::{SavedErrno, export, get_variable, parse_number};
 
 use crate::file_locks::replace_locked_descriptor;
-use crate::kernel;
-use crate::process_links::split_own_link;
+use crate::kernel::{self, OwnedDescriptor};
+use crate::process_links::parse_descriptor_link;
 use crate::reads::HAS_USED_STDIN;
+
+/// The size with which a `filebuf` of libstdc++ refills its default buffer.
+const FILEBUF_READ_BYTES: usize = libc::BUFSIZ as usize - 1;
+
+/// The descriptor of the latest stream that has opened the job's stdin, or -1.
+static STREAM_DESCRIPTOR: AtomicI32 = AtomicI32::new(-1);
 
 pub(super) fn note_duplicate(descriptor: c_int) {
     if descriptor == STDIN_FILENO {
@@ -29,15 +36,61 @@ fn is_stdin_file(descriptor: c_int) -> bool {
     })
 }
 
+/// Returns the descriptor of the job's stdin whose link `path` is.
+fn find_linked_stdin(path: &CStr) -> Option<c_int> {
+    parse_descriptor_link(path).filter(|&source| is_stdin_file(source))
+}
+
 /// Makes `descriptor`, the result of an open of `path`, a duplicate of the job's stdin if `path` is a link to that.
 pub(super) fn share_position(descriptor: c_int, path: &CStr) -> bool {
-    let link = if path == c"/dev/stdin" { Some((STDIN_FILENO, c"")) } else { split_own_link(path) };
-    let Some((source @ 0.., _)) = link.filter(|(_, rest)| rest.is_empty()) else { return false };
     let _errno = SavedErrno::save();
     descriptor >= 0
-        && descriptor != source
-        && is_stdin_file(source)
-        && replace_locked_descriptor(descriptor, source).is_ok()
+        && find_linked_stdin(path).is_some_and(|source| {
+            descriptor != source && replace_locked_descriptor(descriptor, source).is_ok()
+        })
+}
+
+/// Returns the result of `reopen`, which replaces `descriptor` by an open of `path`. If that is the descriptor's own
+/// link to the job's stdin, it keeps its position.
+pub(crate) fn keep_position<T>(descriptor: c_int, path: &CStr, reopen: impl FnOnce() -> T) -> T {
+    let errno = SavedErrno::save();
+    let duplicate = (find_linked_stdin(path) == Some(descriptor)).then(|| {
+        // SAFETY: the call takes no pointer.
+        OwnedDescriptor::from_result(unsafe {
+            call_unstaged!(libc::SYS_fcntl, descriptor, libc::F_DUPFD_CLOEXEC, 0)
+        })
+    });
+    drop(errno);
+    let result = reopen();
+    let _errno = SavedErrno::save();
+    // A failed `freopen` has closed the descriptor.
+    if let Some(Ok(duplicate)) = duplicate
+        && is_stdin_file(descriptor)
+    {
+        let _ = replace_locked_descriptor(descriptor, duplicate.get_number());
+    }
+    result
+}
+
+/// Call it after `fopen` of `path` has returned a stream with `descriptor`.
+pub(crate) fn note_stream(descriptor: c_int, path: &CStr) {
+    let _errno = SavedErrno::save();
+    if descriptor >= 0 && find_linked_stdin(path).is_some() {
+        STREAM_DESCRIPTOR.store(descriptor, Relaxed);
+    }
+}
+
+/// Returns the size for a `read` of `size` bytes. No call shows how much of its buffer a `filebuf` has consumed, so it
+/// gets the job's stdin byte by byte, and the audit of regions sees its reads at the kernel's position. Only a
+/// `filebuf` refills with `read` on the descriptor of a stream.
+pub(crate) fn limit_read_size(descriptor: c_int, size: usize) -> usize {
+    let is_refill = size == FILEBUF_READ_BYTES && descriptor == STREAM_DESCRIPTOR.load(Relaxed);
+    if is_refill { 1 } else { size }
+}
+
+/// Call it before `descriptor` is closed or replaced.
+pub(super) fn forget_stream(descriptor: c_int) {
+    let _ = STREAM_DESCRIPTOR.compare_exchange(descriptor, -1, Relaxed, Relaxed);
 }
 
 export! {

@@ -10,7 +10,7 @@ use respare_interpose::{ByteString, ReturnValue, SavedErrno, borrow_text, export
 use super::{stage_call, stage_with_message};
 use crate::agent::{CallKind, PathCall};
 use crate::deferred_errors::{check_deferred_error, check_deferred_errors, is_staged_writer};
-use crate::descriptors::{close_file, track_duplicate, track_open};
+use crate::descriptors::{close_file, stdin, track_duplicate, track_open};
 use crate::failures::check_write_result;
 use crate::writes::{self, appends};
 use crate::{Text, file_locks, kernel, reads};
@@ -115,21 +115,24 @@ interpose! {
         |next| stage_call(PathCall::CREATE_FILE, path, |path| next(path, mode));
     fn fopen | fopen64(path: Text, mode: Text) -> *mut FILE = |next| {
         let flags = parse_stream_mode(CStr::from_ptr(mode));
-        open_file(AT_FDCWD, path, flags, |path| next(path, mode))
+        let stream = open_file(AT_FDCWD, path, flags, |path| next(path, mode));
+        stdin::note_stream(stream.get_descriptor(), borrow_text(path).unwrap_or_default());
+        stream
     };
     fn freopen | freopen64(path: Text, mode: Text, stream: *mut FILE) -> *mut FILE = |next| {
         let flags = parse_stream_mode(CStr::from_ptr(mode));
         check_replaced_stream(stream);
-        if !path.is_null() {
-            return open_file(AT_FDCWD, path, flags, |path| next(path, mode, stream));
-        }
-        // glibc opens this link for a null path.
         let errno = SavedErrno::save();
-        let link = kernel::format_descriptor_link(libc::fileno(stream));
+        let descriptor = libc::fileno(stream);
         drop(errno);
-        let link_path = link.as_c_str().as_ptr();
-        open_file(AT_FDCWD, link_path, flags, |staged_path| {
-            next(if staged_path == link_path { path } else { staged_path }, mode, stream)
+        // glibc opens this link for a null path.
+        let link = kernel::format_descriptor_link(descriptor);
+        let opened_path = borrow_text(path).unwrap_or(link.as_c_str());
+        stdin::keep_position(descriptor, opened_path, || {
+            open_file(AT_FDCWD, opened_path.as_ptr(), flags, |staged_path| {
+                let is_unchanged = staged_path == opened_path.as_ptr();
+                next(if is_unchanged { path } else { staged_path }, mode, stream)
+            })
         })
     };
     fn truncate | truncate64(path: Text, length: off_t) -> c_int =

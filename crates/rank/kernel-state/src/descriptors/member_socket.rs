@@ -4,6 +4,8 @@
 //! No image holds the peer's state, so such a connection ends with its node. A member that has only sent
 //! gets a new one. Any other gets `ECONNRESET`, as it does after a restart of the service.
 
+mod datagrams;
+
 use std::ffi::OsStr;
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -21,6 +23,7 @@ use rustix::net::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::datagrams::ReceiveQueue;
 use super::pipe::poll_events;
 use super::socket::{read_option, write_option};
 use super::{CaptureContext, OpenDescriptor};
@@ -97,6 +100,8 @@ pub struct Endpoint {
     /// Those of [`OPTIONS`] that are set.
     options: Vec<i32>,
     is_ipv6_only: bool,
+    /// `None` without unread datagrams.
+    queue: Option<ReceiveQueue>,
 }
 
 impl Endpoint {
@@ -108,6 +113,10 @@ impl Endpoint {
         self.options.iter().try_for_each(|&option| write_option(&socket, option, 1))?;
         if family == AddressFamily::INET6 {
             sockopt::set_ipv6_v6only(&socket, self.is_ipv6_only)?;
+        }
+        let queue = self.queue.as_ref().filter(|queue| queue.is_saved());
+        if let Some(Err(error)) = queue.map(|queue| queue.restore(&socket, &self.address)) {
+            eprintln!("respare: warning: a restored wrapper has lost unread datagrams: {error}");
         }
         if self.is_listening {
             let started_at = Instant::now();
@@ -123,7 +132,7 @@ impl Endpoint {
         } else if let Some(peer) = &self.peer {
             // If this host lacks the service, the next message fails, as it does after a restart of that.
             let _ = rustix::net::connect(&socket, &peer.convert());
-        } else if self.address.has_name() {
+        } else if self.address.has_name() && queue.is_none() {
             // The kernel has usually chosen the address, and then chooses another one.
             let _ = self.address.bind_socket(&socket);
         }
@@ -184,7 +193,8 @@ impl MemberSocket {
     ) -> Result<Self, Obstacle> {
         let action = "inspect a socket";
         let socket_type = sockopt::socket_type(socket).context(action)?;
-        let events = poll_events(socket, PollFlags::IN | PollFlags::OUT).context(action)?;
+        let events = poll_events(socket, PollFlags::IN | PollFlags::OUT | PollFlags::RDHUP)
+            .context(action)?;
         let peer = match rustix::net::getpeername(socket) {
             Err(Errno::NOTCONN | Errno::OPNOTSUPP) => None,
             result => result.context(action)?,
@@ -214,6 +224,11 @@ impl MemberSocket {
         {
             return Err(socket.refuse("a socket whose file is in no temporary directory"));
         }
+        // A socket that is shut down for reading is always readable.
+        let has_datagrams = !is_stream
+            && events.contains(PollFlags::IN)
+            && (!events.contains(PollFlags::RDHUP) || rustix::io::ioctl_fionread(socket) != Ok(0));
+        let queue = has_datagrams.then(|| ReceiveQueue::capture(socket, events));
         let is_set = |&option: &i32| read_option(socket, option).is_ok_and(|value| value != 0);
         Ok(Self::Endpoint(Endpoint {
             socket_type: socket_type.as_raw(),
@@ -223,6 +238,7 @@ impl MemberSocket {
             is_listening,
             options: OPTIONS.into_iter().filter(is_set).collect(),
             is_ipv6_only: sockopt::ipv6_v6only(socket) == Ok(true),
+            queue: queue.transpose().context(action)?,
         }))
     }
 
@@ -259,7 +275,10 @@ impl MemberSocket {
     /// Returns what a restore loses, which completes "rank N ...".
     pub fn describe_loss(&self) -> Option<String> {
         match self {
-            Self::Endpoint(_) => None,
+            Self::Endpoint(Endpoint { queue, address, .. }) => {
+                let loss = queue.as_ref()?.describe_loss(address)?;
+                Some(format!("has a wrapper or background process with a socket whose {loss}"))
+            }
             Self::Sender { peer } => Some(format!(
                 "has a wrapper or background process whose connection to {peer} is replaced by a new one"
             )),

@@ -12,7 +12,7 @@ use respare_image_abi::vdso::is_stub;
 use respare_image_abi::{PAGE_BYTES, WINDOW, find_readable_prefix};
 use respare_kernel_state::{PrivateMapping, SharedMapping};
 
-use super::file_tail::{FileTail, MAX_TAIL_BYTES, capture_hidden_pages};
+use super::file_tail::{FileTail, MAX_TAIL_BYTES, capture_hidden_pages, compute_max_hidden_bytes};
 use super::mapped_file::MAX_LATE_LIBRARY_BYTES;
 use super::maps::{
     MappingStatistics, MapsEntry, PageMap, PageRanges, iterate_entries, list_resident_pages,
@@ -69,12 +69,14 @@ impl Drop for CapturedMemory {
 }
 
 /// Lists the upper half's memory. `runtime_ranges` are mappings of the lower half that can lie
-/// outside the window. `is_shared_in_tree` takes the inode of a shared anonymous mapping. An error completes "rank N ...".
+/// outside the window. `is_shared_in_tree` takes the inode of a shared anonymous mapping. `free_bytes` is this process's
+/// share of the node's available memory. An error completes "rank N ...".
 pub(crate) fn capture_memory(
     catalog: &mut FileCatalog,
     temporary_paths: &[PathBuf],
     runtime_ranges: impl Iterator<Item = Range<usize>>,
     is_shared_in_tree: impl Fn(u64) -> bool,
+    free_bytes: usize,
 ) -> Result<CapturedMemory, String> {
     let mut lower_ranges: Vec<_> = runtime_ranges.chain([WINDOW]).collect();
     lower_ranges.sort_by_key(|range| range.start);
@@ -100,7 +102,7 @@ pub(crate) fn capture_memory(
             .collect(),
         remaining_library_bytes: MAX_LATE_LIBRARY_BYTES,
         remaining_tail_bytes: MAX_TAIL_BYTES,
-        remaining_hidden_bytes: MAX_TAIL_BYTES,
+        remaining_hidden_bytes: compute_max_hidden_bytes(free_bytes),
         remaining_shared_bytes: MAX_TAIL_BYTES,
         shared_mappings: Vec::new(),
     };

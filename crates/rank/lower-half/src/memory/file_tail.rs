@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 
 use respare_image_abi::system_call::{check_result, invoke};
 use respare_image_abi::{PAGE_BYTES, find_readable_prefix};
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -79,6 +80,15 @@ fn read_pages(start: usize, extents: &[Range<usize>]) -> io::Result<Option<Spars
         }
     }
     Ok(Some(pages))
+}
+
+/// Returns the limit on the results of [`capture_hidden_pages`] in a process that can allocate `free_bytes`.
+pub(super) fn compute_max_hidden_bytes(free_bytes: usize) -> usize {
+    // A cut holds up to five copies of them, and the agent two.
+    const MEMORY_FACTOR: usize = 16;
+    let is_limited =
+        [Resource::As, Resource::Data].iter().any(|&it| getrlimit(it).current.is_some());
+    MAX_TAIL_BYTES.max(if is_limited { 0 } else { free_bytes / MEMORY_FACTOR })
 }
 
 /// Returns what `modified_pages` would hold after `MADV_DONTNEED`, by their offsets in `mapping`. The result is

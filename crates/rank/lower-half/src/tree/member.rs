@@ -56,7 +56,7 @@ fn send_image(
 ) -> Result<MemberState, Obstacle> {
     announce_member().map_err(create_obstacle)?;
     let state = MemberState::capture(link.as_raw_fd(), watched_paths, blocked_signals)?;
-    let memory = capture_memory(catalog, &[], std::iter::empty(), |_| true);
+    let memory = capture_memory(catalog, &[], std::iter::empty(), |_| true, 0);
     let mut memory = memory.map_err(Obstacle::permanent)?;
     if memory.has_shared_huge_pages() {
         return Err(Obstacle::transient("has a shared mapping of huge pages"));
