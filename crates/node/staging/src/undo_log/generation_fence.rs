@@ -41,10 +41,11 @@ impl UndoLog {
         let (root, generation) = (directory.parent().unwrap_or(directory), self.generation.0);
         // A rank of another host can be about to make its first change there.
         if generation > 0
-            && std::env::temp_dir().canonicalize().is_ok_and(|it| it == root)
+            && !self.caches.iter().any(|cache| cache == root)
             && is_shareable(root).unwrap_or(false)
         {
-            tolerate_unreachable(create_log_directory(directory))?;
+            let result = create_log_directory(directory).tolerate(ErrorKind::StorageFull);
+            tolerate_unreachable(result.tolerate(ErrorKind::QuotaExceeded))?;
         }
         let file = if generation > 0 { open_fence(directory)? } else { None };
         let Some(file) = file else { return Ok(()) };
