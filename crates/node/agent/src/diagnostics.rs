@@ -2,9 +2,9 @@
 
 use std::ffi::CStr;
 use std::io::{self, Write};
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, channel};
+use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
 use respare_publisher::BlockingWriter;
@@ -12,22 +12,36 @@ use respare_shard::run_in_background;
 pub use respare_supervisor::stderr_backlog::BLOCKED_TIMEOUT;
 use respare_supervisor::stderr_backlog::{BACKLOG, CAPACITY_BYTES};
 
+use crate::stderr_spool::{SpoolReader, SpoolWriter, start_spool};
+
 /// `respare run` finds the writer by this name.
 pub const STDERR_THREAD_NAME: &CStr = c"respare-stderr";
 
+enum QueueEntry {
+    Text(Vec<u8>),
+    Spool(SpoolReader),
+}
+
+/// Takes all text from when the backlog has reached `CAPACITY_BYTES` until it is below half of that.
+static SPOOL: Mutex<Option<SpoolWriter>> = Mutex::new(None);
 static DROPPED_BYTES: AtomicUsize = AtomicUsize::new(0);
-static QUEUE: LazyLock<Sender<Vec<u8>>> = LazyLock::new(|| {
-    let (sender, texts) = channel();
+static QUEUE: LazyLock<Sender<QueueEntry>> = LazyLock::new(|| {
+    let (sender, entries) = channel();
     run_in_background(|| {
         let _ = rustix::thread::set_name(STDERR_THREAD_NAME);
-        texts.into_iter().for_each(write_text)
+        for entry in entries {
+            match entry {
+                QueueEntry::Text(text) => write_text(&text),
+                QueueEntry::Spool(reader) => reader.read_lines(write_text, drop_queued_text),
+            }
+        }
     });
     sender
 });
 
-fn write_text(text: Vec<u8>) {
+fn write_text(text: &[u8]) {
     // One write keeps a line whole. Diagnostics are dropped if nobody reads them.
-    let _ = BlockingWriter(io::stderr()).write_all(&text);
+    let _ = BlockingWriter(io::stderr()).write_all(text);
     if BACKLOG.get_byte_count() == text.len()
         && let dropped_bytes @ 1.. = DROPPED_BYTES.swap(0, Relaxed)
     {
@@ -38,12 +52,27 @@ fn write_text(text: Vec<u8>) {
     BACKLOG.record_write(text.len());
 }
 
+fn drop_queued_text(length: usize) {
+    DROPPED_BYTES.fetch_add(length, Relaxed);
+    BACKLOG.record_drop(length);
+}
+
 pub(crate) fn queue_text(text: Vec<u8>) {
-    if BACKLOG.get_byte_count() >= CAPACITY_BYTES {
-        DROPPED_BYTES.fetch_add(text.len(), Relaxed);
-    } else {
-        BACKLOG.record_text(text.len());
-        QUEUE.send(text).expect("the writer never ends");
+    let queue_entry = |entry| QUEUE.send(entry).expect("the writer never ends");
+    let mut spool = SPOOL.lock().expect("no holder panics");
+    let backlog_bytes = BACKLOG.get_byte_count();
+    if backlog_bytes < CAPACITY_BYTES / 2 {
+        *spool = None;
+    } else if backlog_bytes >= CAPACITY_BYTES && spool.is_none() {
+        let (writer, reader) = start_spool(drop_queued_text);
+        queue_entry(QueueEntry::Spool(reader));
+        *spool = Some(writer);
+    }
+    BACKLOG.record_text(text.len());
+    match &*spool {
+        Some(writer) if writer.has_capacity() => writer.append_text(text),
+        Some(_) => drop_queued_text(text.len()),
+        None => queue_entry(QueueEntry::Text(text)),
     }
 }
 

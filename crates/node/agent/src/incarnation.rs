@@ -473,13 +473,15 @@ impl EventLoop<'_> {
         let (state, own) = (self.node.get_state()?, self.dialer.get_local_peer());
         let is_worker = state.get_worker_index(own.incarnation).is_some();
         let peers = state.members.values().map(|member| member.peer).filter(|&peer| peer != own);
-        let is_progressing = is_worker
-            && !self.node.has_stalled_ranks()
-            && state.outage.is_none()
-            && state.counters.crash_count == 0;
+        let is_stalled = self.node.has_stalled_ranks();
+        let is_undisturbed = is_worker && !is_stalled && state.outage.is_none();
+        let epoch = state.get_saved_epoch().filter(|_| is_undisturbed && state.recovery.is_none());
         self.is_running().then(|| ProbePlan {
             is_worker,
-            is_progressing,
+            is_progressing: is_undisturbed && state.counters.crash_count == 0,
+            has_outage: state.get_outage_cause() == Some(OutageCause::Network),
+            computing_position: epoch.map(|epoch| (state.generation, epoch)),
+            stall: is_stalled.then_some((state.generation, state.recovery.is_some())),
             other_members: peers.collect(),
         })
     }

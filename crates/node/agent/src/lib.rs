@@ -22,6 +22,7 @@ mod loss_probe;
 mod memory_kills;
 mod mount_probe;
 mod outcome_notice;
+mod port_usage;
 mod ports;
 mod priority;
 mod process;
@@ -29,6 +30,7 @@ mod scrub;
 pub mod signal_clock;
 pub mod signals;
 mod speed_probe;
+mod stderr_spool;
 mod waiting;
 
 use std::io;

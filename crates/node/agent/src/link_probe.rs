@@ -58,6 +58,8 @@ fn list_connected_addresses() -> procfs::ProcResult<BTreeSet<IpAddr>> {
     let sockets = sockets.filter(|socket| {
         socket.state == TcpState::Established
             && socket.uid == user_id.as_raw()
+            // The listeners of `loss_probe` accept no connection, which therefore has no inode.
+            && socket.inode != 0
             && !own_inodes.contains(&socket.inode)
             && socket.local_address.ip() != socket.remote_address.ip()
     });
@@ -79,6 +81,15 @@ fn list_used_networks(agent_ip: IpAddr) -> io::Result<Vec<Network>> {
         interface_name: interface.name,
     });
     Ok(networks.collect())
+}
+
+/// Returns the names of the interfaces on which the ranks have connections, or can use RDMA.
+pub(crate) async fn list_used_ports(agent_ip: IpAddr) -> io::Result<Vec<String>> {
+    let list_names = move || -> io::Result<BTreeSet<String>> {
+        Ok(list_used_networks(agent_ip)?.into_iter().map(|it| it.interface_name).collect())
+    };
+    // One listing can take a connection of `loss_probe` that opens meanwhile for that of a rank.
+    spawn_blocking(move || Ok(Vec::from_iter(&list_names()? & &list_names()?))).await?
 }
 
 /// Returns the best results over the peers of `probe`, so that a faulty peer does not count. A network

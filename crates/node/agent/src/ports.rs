@@ -19,7 +19,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::inbox::{Inbox, Received};
 use crate::link_events::LinkEvents;
+use crate::link_probe::list_used_ports;
 use crate::loss_probe::{Finding, assess_interfaces};
+use crate::port_usage::PortUsage;
 
 /// Shorter than the time for which the coordinator collects the failures of ranks.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -43,6 +45,12 @@ pub(crate) struct ProbePlan {
     pub is_worker: bool,
     /// Whether this is a worker whose ranks progress, so that none of its lossy ports matters.
     pub is_progressing: bool,
+    /// Whether the job waits for a network.
+    pub has_outage: bool,
+    /// The generation and the saved epoch, if this node's ranks have started and compute.
+    pub computing_position: Option<(Generation, Epoch)>,
+    /// The generation of this node's stalled or failed ranks, and whether its recovery is incomplete.
+    pub stall: Option<(Generation, bool)>,
     pub other_members: Vec<Peer>,
 }
 
@@ -98,12 +106,23 @@ fn select_lossy_ports(
 /// Keeps `LOSSY_PORTS` up to date. A worker whose ranks progress probes only once, for `PROVEN_PORTS`.
 pub(crate) async fn probe_ports(inbox: Inbox, dialer: Dialer, failure_timeout: Duration) {
     let (mut peers, mut has_probed) = (Vec::new(), false);
+    let (mut usage, mut last_stall) = (PortUsage::default(), None);
     loop {
         sleep(failure_timeout / 2).await;
         let (sender, plan) = oneshot::channel();
         inbox.deliver_input(Received::ProbePlanRequest(sender));
-        let plan = plan.await.ok().flatten().filter(|plan| !(plan.is_progressing && has_probed));
-        let Some(ProbePlan { is_worker, is_progressing, other_members }) = plan else {
+        let plan = plan.await.ok().flatten();
+        if !PROVEN_PORTS.lock().expect("no holder panics").is_empty() {
+            let position = plan.as_ref().and_then(|plan| plan.computing_position);
+            let used_ports = list_used_ports(dialer.get_local_peer().address.ip());
+            usage.observe_ranks(position, used_ports).await;
+        }
+        let stall = plan.as_ref().and_then(|plan| plan.stall);
+        let is_stall_repeated =
+            std::mem::replace(&mut last_stall, stall) == stall && stall.is_some();
+        let plan = plan.filter(|plan| !(plan.is_progressing && has_probed));
+        let Some(ProbePlan { is_worker, is_progressing, has_outage, other_members, .. }) = plan
+        else {
             LOSSY_PORTS.lock().expect("no holder panics").clear();
             continue;
         };
@@ -116,7 +135,7 @@ pub(crate) async fn probe_ports(inbox: Inbox, dialer: Dialer, failure_timeout: D
             continue;
         };
         has_probed = true;
-        let ports =
+        let mut ports =
             select_lossy_ports(&findings, &mut PROVEN_PORTS.lock().expect("no holder panics"));
         // A single lossy link shows only with the same peers.
         if ports.is_empty() {
@@ -124,6 +143,10 @@ pub(crate) async fn probe_ports(inbox: Inbox, dialer: Dialer, failure_timeout: D
         }
         if is_progressing {
             continue;
+        }
+        // MPI connects lazily, so a stall that lasts for two probes can be the first use of a port.
+        if is_worker && !has_outage && !is_stall_repeated {
+            ports.retain(|name| usage.may_use_port(name));
         }
         *LOSSY_PORTS.lock().expect("no holder panics") = ports;
         let factor = if is_worker { WORKER_INTERVAL_FACTOR } else { SUCCESSOR_INTERVAL_FACTOR };

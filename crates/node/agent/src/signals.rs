@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::atomic::{AtomicI32, Ordering};
-use std::sync::{LazyLock, Mutex};
+use std::sync::atomic::{AtomicI32, AtomicU32, Ordering};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -149,16 +149,33 @@ impl SignalReceiver {
     }
 }
 
+/// Returns a counter that each signal `number` increments.
+fn count_signals(number: i32) -> io::Result<Arc<AtomicU32>> {
+    let count = Arc::new(AtomicU32::new(0));
+    let handler_count = count.clone();
+    // SAFETY: the handler only changes an atomic.
+    unsafe {
+        signal_hook_registry::register(number, move || {
+            _ = handler_count.fetch_add(1, Ordering::SeqCst)
+        })
+    }?;
+    Ok(count)
+}
+
 /// Calls `on_signal` from the current runtime with each of `numbers` that the process receives.
 pub fn watch_signals(
     numbers: impl IntoIterator<Item = i32>,
     on_signal: impl Fn(i32) + Clone + Send + 'static,
 ) -> io::Result<()> {
     for number in BTreeSet::from_iter(numbers) {
+        // The kernel queues real-time signals, which a stream merges. This handler must precede the stream's.
+        let pending_count =
+            (number >= libc::SIGRTMIN()).then(|| count_signals(number)).transpose()?;
         let (mut signals, on_signal) = (signal(SignalKind::from_raw(number))?, on_signal.clone());
         tokio::spawn(async move {
             while signals.recv().await.is_some() {
-                on_signal(number);
+                let count = pending_count.as_ref().map_or(1, |it| it.swap(0, Ordering::SeqCst));
+                (0..count).for_each(|_| on_signal(number));
             }
         });
     }

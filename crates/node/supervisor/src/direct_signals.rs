@@ -19,6 +19,7 @@ use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use crate::generation::Worker;
 use crate::signals::{contains_signal, get_handled_mask, read_status};
 use crate::spawn::ChildCommand;
+use crate::termination_sender::detect_merged_termination;
 
 const STANDARD_SIGNALS: [i32; 11] = [
     SIGTERM, SIGUSR1, SIGUSR2, SIGHUP, SIGINT, SIGQUIT, SIGALRM, SIGXCPU, SIGURG, SIGPWR, SIGVTALRM,
@@ -51,6 +52,15 @@ pub(crate) struct SignalProbe {
 
 impl SignalProbe {
     pub fn start() -> io::Result<Self> {
+        Self::start_process(false)
+    }
+
+    /// No `kill 0` of a rank reaches this probe.
+    pub fn start_outside_process_group() -> io::Result<Self> {
+        Self::start_process(true)
+    }
+
+    fn start_process(has_own_process_group: bool) -> io::Result<Self> {
         let start_program = |program| {
             let (reader, mut writer) = io::pipe()?;
             writer.write_all(PROBE_NAME)?;
@@ -59,9 +69,14 @@ impl SignalProbe {
             child.stdin = Some(reader.into());
             child.stdout = Some(File::create("/dev/null")?.into());
             child.blocked_signals = &FORWARDED_SIGNALS;
+            child.has_own_process_group = has_own_process_group;
             io::Result::Ok(Self { pid: child.spawn()?.pid, _stdin: writer })
         };
         start_program("/usr/bin/tee").or_else(|_| start_program("tee"))
+    }
+
+    pub fn has_pending_signal(&self, number: i32) -> bool {
+        self.read_pending_mask().is_some_and(|mask| contains_signal(mask, number))
     }
 
     /// Returns `None` if the process has died.
@@ -96,13 +111,20 @@ impl Worker {
         self.count_direct_signals();
     }
 
+    fn start_signal_probes(&mut self) -> io::Result<()> {
+        self.shutdown_probe = Some(SignalProbe::start_outside_process_group()?);
+        self.signal_probe = Some(SignalProbe::start()?);
+        Ok(())
+    }
+
     /// Counts the signals since the previous call as received by the present processes. Call it
     /// before a process is launched or has resumed, and before and after the snapshots.
     pub(crate) fn count_direct_signals(&mut self) {
         let mask = match &mut self.signal_probe {
             Some(probe) => probe.take_signals(),
-            None => SignalProbe::start().map(|probe| self.signal_probe = Some(probe)).map(|()| 0),
+            None => self.start_signal_probes().map(|()| 0),
         };
+        self.shutdown_probe.iter().for_each(detect_merged_termination);
         let mask = mask.unwrap_or_else(|error| {
             self.context.emit_node_fault(format!("cannot watch for the ranks' signals: {error}"));
             0

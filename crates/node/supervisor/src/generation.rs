@@ -43,6 +43,8 @@ pub(crate) struct Worker {
     pub signals: WorkerSignals,
     /// It starts before the first rank.
     pub signal_probe: Option<SignalProbe>,
+    /// It starts with `signal_probe`, outside the ranks' process group.
+    pub shutdown_probe: Option<SignalProbe>,
     /// The shard to restore from, until every rank has done so.
     pub saved_shard: Option<SharedShard>,
     /// The workers with which local ranks have or want a channel.
@@ -98,6 +100,7 @@ impl Worker {
             watchdog: Watchdog::new(),
             signals: WorkerSignals::default(),
             signal_probe: None,
+            shutdown_probe: None,
             saved_shard: None,
             peer_worker_indexes: BTreeSet::new(),
             replaced_processes: Vec::new(),
@@ -135,6 +138,7 @@ impl Worker {
     fn inherit_ranks(&mut self, mut previous: Self) {
         self.inherit_unhandled_signals(&mut previous);
         self.signal_probe = previous.signal_probe;
+        self.shutdown_probe = previous.shutdown_probe;
         // These signals belong to the previous generation.
         self.count_direct_signals();
         assert_eq!(previous.plan.worker_index, self.plan.worker_index, "the worker index changed");

@@ -21,6 +21,7 @@ use crate::generation::Worker;
 /// The processes are killed once they have been mostly idle for this many failure timeouts.
 const IDLE_TIMEOUT_FACTOR: u32 = 15;
 /// After SIGTERM they get this many failure timeouts, since the final epoch must precede the sender's SIGKILL.
+/// After that of a stop request, only idle time counts.
 const TERMINATION_TIMEOUT_FACTOR: u32 = 2;
 /// A process that reads and writes this much is busy, even if it mostly waits.
 const MIN_BUSY_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
@@ -171,8 +172,9 @@ impl Worker {
         }
         wait.record_samples(samples, now);
         wait.terminated_at = wait.terminated_at.or(is_terminated.then_some(now));
-        let termination_deadline =
-            wait.terminated_at.map(|time| time + TERMINATION_TIMEOUT_FACTOR * failure_timeout);
+        let termination_timeout = TERMINATION_TIMEOUT_FACTOR * failure_timeout;
+        let termination_deadline = (wait.terminated_at.map(|time| time + termination_timeout))
+            .filter(|_| self.signals.may_precede_kill() || wait.idle_time >= termination_timeout);
         let has_timed_out = wait.idle_time >= IDLE_TIMEOUT_FACTOR * failure_timeout;
         let must_kill = wait.killed_at.is_some()
             || has_timed_out

@@ -40,9 +40,18 @@ pub(crate) struct WorkerSignals {
     pub agent_times: BTreeMap<i32, Instant>,
     /// Whether the ranks have received a SIGTERM that the supervisor has not sent.
     pub has_direct_termination: bool,
+    /// Whether the job's SIGTERM is no stop request.
+    has_urgent_termination: bool,
     next_poll_at: Option<Instant>,
     /// That of the previous generation, if this node had one.
     earlier_checkpoint_interval: Duration,
+}
+
+impl WorkerSignals {
+    /// Returns whether the sender of a SIGTERM can follow it with SIGKILL. A stop request has no such deadline.
+    pub fn may_precede_kill(&self) -> bool {
+        self.has_urgent_termination || self.agent_times.contains_key(&libc::SIGTERM)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -381,6 +390,7 @@ impl Worker {
             is_broadcast,
             is_urgent,
         } = delivery;
+        self.signals.has_urgent_termination |= is_urgent;
         let count = self.signals.logged_counts.entry(number).or_default();
         *count += 1;
         let (ordinal, broadcast_at) = (*count, is_broadcast.then(Instant::now));

@@ -48,6 +48,8 @@ pub struct ChildCommand {
     pub limits: Vec<(Resource, Rlimit)>,
     pub cpus: Option<CpuSet>,
     pub blocked_signals: &'static [c_int],
+    /// Whether the child leaves the agent's process group.
+    pub has_own_process_group: bool,
     /// The variable that is set to the child's process id.
     pub pid_variable: Option<&'static str>,
     pub refusal: Option<crate::refusal::RefusalCheck>,
@@ -92,6 +94,7 @@ impl ChildCommand {
             refusal: None,
             executable: None,
             is_program_removed: false,
+            has_own_process_group: false,
             stdin,
             stdout,
             stderr,
@@ -203,6 +206,9 @@ fn execute_program(state: &ChildState) -> io::Result<Infallible> {
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
     if process::getppid() != Some(state.parent_pid) {
         return Err(io::ErrorKind::BrokenPipe.into());
+    }
+    if description.has_own_process_group {
+        process::setpgid(None, None)?;
     }
     let pid = DecInt::new(process::getpid().as_raw_pid());
     state.pid_digits.iter().zip(pid.as_bytes()).for_each(|(byte, &digit)| byte.set(digit));

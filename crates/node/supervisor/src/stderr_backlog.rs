@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-/// Beyond this backlog, text is dropped. The ranks wait at half of it.
+/// Beyond this backlog, text goes to a temporary file, or is dropped. The ranks wait at half of it.
 pub const CAPACITY_BYTES: usize = 16 << 20;
 /// Stderr is blocked if nothing is written for this long.
 pub const BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
@@ -35,6 +35,14 @@ impl Backlog {
             &mut *self.0.lock().expect("no user of the backlog panics");
         *byte_count -= length;
         *progress_time = (*byte_count > 0).then(Instant::now);
+    }
+
+    /// Unlike a write, this is no progress of the reader.
+    pub fn record_drop(&self, length: usize) {
+        let (byte_count, progress_time) =
+            &mut *self.0.lock().expect("no user of the backlog panics");
+        *byte_count -= length;
+        progress_time.take_if(|_| *byte_count == 0);
     }
 
     /// Returns whether more than `limit_bytes` are queued, and stderr is not blocked.

@@ -3,9 +3,10 @@
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use rustix::process::Pid;
+use rustix::process::{Pid, Signal, getpid, kill_process};
 
 use crate::descendants::is_rank_descendant;
+use crate::direct_signals::SignalProbe;
 
 static IS_FROM_RANK: AtomicBool = AtomicBool::new(false);
 static IS_FROM_OUTSIDE: AtomicBool = AtomicBool::new(false);
@@ -31,4 +32,13 @@ pub fn record_termination_senders() -> io::Result<()> {
 /// wrapper can answer the SIGTERM of a shutdown with `kill 0`.
 pub fn is_termination_from_rank() -> bool {
     IS_FROM_RANK.load(Ordering::SeqCst) && !IS_FROM_OUTSIDE.load(Ordering::SeqCst)
+}
+
+/// The kernel drops the SIGTERM of a shutdown if that of a rank is still pending. This repeats it if
+/// `probe`, which is outside the ranks' process group, has had it too.
+pub(crate) fn detect_merged_termination(probe: &SignalProbe) {
+    if is_termination_from_rank() && probe.has_pending_signal(libc::SIGTERM) {
+        IS_FROM_OUTSIDE.store(true, Ordering::SeqCst);
+        kill_process(getpid(), Signal::TERM).expect("a process can signal itself");
+    }
 }

@@ -1,0 +1,24 @@
+/* model START_PATH END_PATH: once START_PATH exists, each rank appends the number of its step to /var/tmp/scratch-RANK every 10 ms,
+   until END_PATH exists. It then reads that file, and prints how many of its records are wrong. */
+#include <mpi.h>
+#include <stdio.h>
+#include <unistd.h>
+
+int main(int argc, char **argv) {
+    int rank, has_message, wrong_count = 0;
+    char path[64];
+    FILE *file;
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    snprintf(path, sizeof path, "/var/tmp/scratch-%d", rank);
+    for (int step = 0; !step || access(argv[2], F_OK);) {
+        if (!access(argv[1], F_OK) && (!(file = fopen(path, "a")) || fprintf(file, "%d\n", step++) < 0 || fclose(file))) return 9;
+        fprintf(stderr, "step of rank %d\n", rank);
+        usleep(10000);
+        MPI_Iprobe(MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, &has_message, MPI_STATUS_IGNORE);
+    }
+    if (!(file = fopen(path, "r"))) return 9;
+    for (int index = 0, step; fscanf(file, "%d", &step) == 1; index++) wrong_count += step != index;
+    printf("rank %d has %d wrong records\n", rank, wrong_count);
+    return MPI_Finalize();
+}
