@@ -30,7 +30,7 @@ each change of a path in that directory wait. Open descriptors were covered alre
 lease was rejected: it would delay every recovery of a job with a scratch file on one host by over a failure timeout.
 
 Cost, counted: one `open`, `flock` and `fstat` per change of a temporary path; a recovery waits up to 1 s for a paused agent's call. Not run on NFS.
-Left: a first change in a shared directory other than `$TMPDIR` that has no log yet.
+A first change in another shared directory was [another bug](bug-fenced-rank-creates-file-in-shared-var-tmp.md).
 
 ## Test
 

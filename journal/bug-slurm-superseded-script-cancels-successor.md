@@ -26,6 +26,7 @@ The manual's script now uses `scancel --state=PENDING`, so its later lines canno
 
 Open: a script that traps SIGTERM and waits for a background command still runs its later lines. Stopping the shell does
 not help, since `scancel` sends SIGCONT. SIGKILL would skip its `EXIT` trap, and sites can forbid ptrace.
+No signal can separate the trap's commands from those lines: a script whose trap cleans up and exits needs the SIGTERM, and shows the same signal masks.
 
 ## Test
 

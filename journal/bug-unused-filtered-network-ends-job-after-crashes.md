@@ -21,12 +21,17 @@ and `find_workers_without_network` (protocol/src/coordinator) takes the next cra
 
 ## Fix
 
-Open. One attempt, e1f33345, exempted the lossy ports without which the ranks had progressed. It passed only 4 of 5 runs, and 6 of 9 after a
+`agent/src/port_usage.rs`. After each saved epoch, a worker with a second network lists the interfaces on which its ranks have TCP connections or RDMA. It reports
+another lossy port only during a network outage, or once its ranks have stalled for two probes, since MPI connects lazily. Without any such interface it reports all.
+The first version failed 1 of 2 runs; by reading, the listing counted the probe's own connections, which it now omits.
+
+Cost: two readings of `/proc/net/tcp` per epoch on such a worker. A filter on a network that MPI first uses afterwards is reported 4.5 failure timeouts later, and not if the ranks only crash.
+
+An earlier attempt, e1f33345, exempted the lossy ports without which the ranks had progressed. It passed only 4 of 5 runs, and 6 of 9 after a
 revision. By reading, a slow restart reports the port and the exemption then retracts it, which `DisturbedStart` takes for a port's return.
-Another attempt should not retract a reported port while `crash_count > 0`.
 
 The probe after crashes stays, since its bug was worse: a filter on MPI's own network fenced healthy nodes and ended the job within seconds.
 
 ## Test
 
-The case `unused-filtered-network-ends-job-after-crashes`, which is expected to fail.
+The case `unused-filtered-network-ends-job-after-crashes`, and the unit test in `port_usage.rs`.

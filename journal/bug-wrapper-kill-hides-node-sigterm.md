@@ -16,8 +16,7 @@ The agent remembered only the sender of its last SIGTERM.
 
 One SIGTERM from outside now counts for good.
 
-Left: the kernel merges the two signals if the wrapper's is still pending when the shutdown's arrives. A signal to the
-process group cannot have that order.
+A wrapper's signal that is still pending was [another bug](bug-pending-wrapper-kill-hides-node-sigterm.md).
 
 ## Cost
 
