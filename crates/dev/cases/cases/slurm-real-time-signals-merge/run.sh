@@ -21,6 +21,7 @@ for count in {1..16}; do
 done
 kill -CONT "${receiver_pids[@]}"
 wait_until 30 has_events events.jsonl signal_forwarded 1 || exit 2
+[ "$node_count" != 1 ] || wait_until 30 has_events events.jsonl signal_forwarded 16 || true
 wait_until 30 has_events events.jsonl epoch_saved $(($(grep -c epoch_saved events.jsonl) + 25)) || exit 2
 open_gates
 wait_until 45 has_job_ended "$job" || exit 2
