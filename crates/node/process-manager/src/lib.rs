@@ -14,6 +14,7 @@ mod manager;
 mod multi_prog;
 mod pmi;
 mod pmi_barrier;
+pub mod own_executable;
 mod pmix;
 #[cfg(test)]
 mod scaling_tests;

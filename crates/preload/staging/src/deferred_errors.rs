@@ -71,7 +71,7 @@ fn check_descriptor(descriptor: c_int) {
 }
 
 /// The caller can be a signal handler with a small stack, or the child of `posix_spawn`.
-fn run_check(check: &dyn Fn()) {
+pub(crate) fn run_check(check: &dyn Fn()) {
     let _call = ActiveCall::begin();
     call_with_large_stack(check).unwrap_or_else(|_| check());
 }

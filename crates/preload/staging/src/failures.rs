@@ -10,6 +10,7 @@ use respare_interpose::{Errno, ReturnValue, SavedErrno, get_errno, parse_number,
 use crate::agent::{CallKind, PathCall};
 use crate::buffers::allocate_path;
 use crate::call_state::ActiveCall;
+use crate::deferred_errors::run_check;
 use crate::descriptors::{INPUT_FLAG, report_path};
 use crate::environment::{LAUNCH_DIRECTORY, has_agent};
 use crate::kernel;
@@ -130,6 +131,29 @@ fn report_failed_call(call: PathCall, path: &CStr) {
         matches!(error.0, ENOSPC | EDQUOT) && (call.is_read() || !is_staging_path(path.to_bytes()));
     if is_outage_error(error) && !is_ordinary {
         report_path(CallKind::ReportFailedWrite, error.0, path);
+    }
+}
+
+/// Call it if an `execve` of `path` has failed and set `errno`. A search of `PATH` continues after an outage of
+/// another directory, so only a working copy, a published file or an input is reported.
+#[cold]
+pub(crate) fn check_failed_start(path: &CStr) {
+    let _errno = SavedErrno::save();
+    let error = Errno::get_last();
+    let check = || {
+        let mut full_path = allocate_path();
+        if is_outage_error(error)
+            && (path.to_bytes().starts_with(b"/")
+                || kernel::read_link(c"/proc/self/cwd", &mut full_path).is_ok()
+                    && full_path.append_text(b"/").is_ok())
+            && full_path.append_text(path.to_bytes()).is_ok()
+            && (is_staging_path(&full_path) || is_in_protected_directory(&full_path))
+        {
+            report_path(CallKind::ReportFailedWrite, error.0, full_path.as_c_str());
+        }
+    };
+    if has_agent() && error.0 != libc::ENOENT {
+        run_check(&check);
     }
 }
 

@@ -14,6 +14,7 @@ use std::process::Command;
 use anyhow::Context;
 use respare_agent::ChildCommand;
 use respare_process_manager::Application;
+use respare_process_manager::own_executable::find_own_executable;
 use respare_types::Rank;
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +22,7 @@ use serde::{Deserialize, Serialize};
 pub fn create_own_command() -> io::Result<Command> {
     let path = std::env::current_exe()?;
     // The path names the process in `ps`. That of a replaced file ends with " (deleted)".
-    let mut command = Command::new(if path.exists() { &path } else { Path::new("/proc/self/exe") });
+    let mut command = Command::new(if path.exists() { path.clone() } else { find_own_executable() });
     command.arg0(path);
     Ok(command)
 }

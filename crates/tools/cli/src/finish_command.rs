@@ -3,30 +3,78 @@
 //! A silent process may only be paused, so nobody starts the command after another process has claimed it.
 
 use std::ffi::OsStr;
+use std::io;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::Stdio;
 use std::sync::LazyLock;
+use std::time::Duration;
 
+use anyhow::Context;
 use respare_publisher::directory::generate_unique_name;
+use respare_publisher::error::is_disk_full;
+use respare_publisher::has_staged_output;
+use respare_publisher::liveness::has_live_agents;
 use respare_slurm::orphans::{get_finish_claim_path, get_finish_end_path};
 use respare_slurm::shared_file::{propose_value, read_value};
 use respare_slurm::variables::list_script_task_variables;
 use respare_types::JobId;
 use respare_types::event::{Event, EventRecord};
 
+use crate::job_directory::repeat_until_signal;
 use crate::secret::get_secret_path;
 
-/// Returns whether this process is the one that starts the command of `job`.
-pub fn claim_finish_command(output_directory: &Path, job: JobId) -> bool {
+/// Returns whether this process is the one that starts the command of `job`. It can be repeated after an error.
+pub fn claim_finish_command(output_directory: &Path, job: JobId) -> anyhow::Result<bool> {
     static CLAIMANT: LazyLock<String> = LazyLock::new(|| generate_unique_name("process"));
     // The removal of a job directory begins with the secret, and can have deleted an earlier claim.
-    let has_secret = || read_value(&get_secret_path(output_directory)).is_ok();
-    has_secret()
-        && propose_value(&get_finish_claim_path(output_directory, job), &CLAIMANT)
-            .inspect_err(|error| tracing::warn!("cannot start --on-finish: {error:#}"))
-            .is_ok_and(|claimant| claimant == *CLAIMANT)
-        && has_secret()
+    let has_secret = || is_present(&get_secret_path(output_directory));
+    Ok(has_secret()?
+        && propose_value(&get_finish_claim_path(output_directory, job), &CLAIMANT)? == *CLAIMANT
+        && has_secret()?)
+}
+
+/// Like [`claim_finish_command`], for the launcher. On a full disk it needs no claim if no agent has one, or is
+/// left to make one.
+pub fn claim_as_launcher(output_directory: &Path, job: JobId) -> anyhow::Result<bool> {
+    match claim_finish_command(output_directory, job) {
+        Err(error)
+            if is_disk_full_error(&error)
+                && !has_live_agents(output_directory, job, Duration::ZERO)? =>
+        {
+            Ok(!is_present(&get_finish_claim_path(output_directory, job))?)
+        }
+        result => result,
+    }
+}
+
+/// Like [`claim_finish_command`], for an agent. It waits up to `timeout` for an outage, but not for a full disk,
+/// on which the launcher can start the command without a claim.
+pub fn claim_as_agent(
+    output_directory: &Path,
+    job: JobId,
+    timeout: Duration,
+) -> anyhow::Result<bool> {
+    // The voters leave only once the output is complete. During an outage it counts as staged.
+    let claim = || match has_staged_output(output_directory, job) {
+        true => is_present(&get_secret_path(output_directory)).map(|_| false),
+        false => claim_finish_command(output_directory, job),
+    };
+    repeat_until_signal(timeout, || match claim() {
+        Err(error) if is_disk_full_error(&error) => Ok(Err(error)),
+        result => result.map(Ok),
+    })?
+}
+
+fn is_disk_full_error(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| is_disk_full(error.kind()))
+}
+
+fn is_present(path: &Path) -> anyhow::Result<bool> {
+    match read_value(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        result => result.map(|_| true).with_context(|| format!("cannot read {}", path.display())),
+    }
 }
 
 /// Tells those who wait for the command of `job` that it has ended.

@@ -4,9 +4,12 @@ use std::fs::{self, DirBuilder, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use respare_agent::signals::list_termination_signals;
 use respare_publisher::claim::list_claiming_jobs;
 use respare_publisher::directory::{
     HIDDEN_DIRECTORY, find_launch_directory, get_capture_path, list_job_directories,
@@ -212,6 +215,26 @@ pub fn repeat_during_outage<T>(
             result => return result,
         }
     }
+}
+
+/// Like [`repeat_during_outage`], for a process that has handled the termination signals. One of them ends the wait.
+pub fn repeat_until_signal<T>(
+    timeout: Duration,
+    mut operation: impl FnMut() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    static IS_INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+    if timeout.is_zero() {
+        return operation();
+    }
+    let handlers = list_termination_signals()
+        .map(|number| signal_hook::flag::register(number, IS_INTERRUPTED.clone()));
+    let handlers = handlers.collect::<io::Result<Vec<_>>>()?;
+    let result = repeat_during_outage(timeout, || match operation() {
+        Err(error) if IS_INTERRUPTED.load(Ordering::SeqCst) => Ok(Err(error)),
+        result => result.map(Ok),
+    });
+    handlers.into_iter().for_each(|handler| _ = signal_hook::low_level::unregister(handler));
+    result?
 }
 
 /// Returns the only one of the `paths` of running jobs.

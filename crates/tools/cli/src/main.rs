@@ -20,6 +20,7 @@ mod plan;
 mod program;
 mod rank_environment;
 mod report;
+mod resident_code;
 mod run;
 mod script_environment;
 mod secret;
@@ -125,9 +126,18 @@ fn delay_exit_of_slurm_task() {
 fn main() -> ExitCode {
     let name = std::env::args_os().nth(1).unwrap_or_default();
     let name = name.to_string_lossy();
+    let is_part_of_job =
+        ["agent", "run"].contains(&&*name) || InternalCommand::has_subcommand(&name);
+    // SAFETY: no thread has started, and no handler is installed.
+    let move_result = is_part_of_job.then(|| unsafe { resident_code::move_executable_to_ram() });
     initialize_logging(
         ["agent", agent::RELEASE_SUBCOMMAND, run::LOCAL_AGENT_SUBCOMMAND].contains(&&*name),
     );
+    if let Some(Err(error)) = move_result {
+        tracing::warn!(
+            "cannot copy respare into RAM, so an outage of its file system can end the job: {error:#}"
+        );
+    }
     let result = match InternalCommand::has_subcommand(&name) {
         true => run_internal_command(InternalCommand::parse()),
         false => run_command(&Command::command().get_matches()),

@@ -14,7 +14,7 @@ pub fn read_secret(path: &Path) -> anyhow::Result<Vec<u8>> {
     ensure!(
         mode & 0o007 == 0,
         "the secret file {} has mode {mode:03o}, so any user can access it; create a new secret, \
-         with `chmod 600`",
+         with `chmod 600`, or for a running job set that mode",
         path.display()
     );
     let secret = std::fs::read(path).with_context(describe_failure)?;

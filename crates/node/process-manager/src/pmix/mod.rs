@@ -81,7 +81,7 @@ impl ServerProcess {
         listener: TcpListener,
     ) -> io::Result<Self> {
         let (mut stream, server_stream) = UnixStream::pair()?;
-        let mut command = Command::new("/proc/self/exe");
+        let mut command = Command::new(crate::own_executable::find_own_executable());
         command
             .arg0("respare")
             .arg(PMIX_SERVER_SUBCOMMAND)

@@ -64,7 +64,9 @@ fn start_program(
             None => call_kernel_directly(libc::SYS_execveat, &arguments),
         }
     };
-    crate::filter::with_address_layout(file.is_some_and(lookup::is_ldconfig), execute) as c_int
+    let result = crate::filter::with_address_layout(file.is_some_and(lookup::is_ldconfig), execute);
+    file.inspect(|file| crate::failures::check_failed_start(file));
+    result as c_int
 }
 
 /// Serves the system call `execveat`.

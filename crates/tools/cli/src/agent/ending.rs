@@ -16,9 +16,7 @@ use respare_agent::signals::{list_termination_signals, watch_signals};
 use respare_protocol::state::Phase;
 use respare_publisher::liveness::has_live_agents;
 use respare_publisher::stdout_publisher::has_queued_stdout;
-use respare_publisher::{
-    has_job_ended, has_staged_output, mark_job_finished, read_complete_outcome,
-};
+use respare_publisher::{has_job_ended, mark_job_finished, read_complete_outcome};
 use respare_slurm::{lifetime, orphans};
 use respare_types::JobId;
 use respare_types::event::{EventRecord, Outcome};
@@ -30,7 +28,7 @@ use crate::console::{
     get_signal_exit_code, print_diagnostic, report_outcome, report_unpublished_output,
 };
 use crate::events::EventWriter;
-use crate::finish_command::{claim_finish_command, record_finish_end, run_finish_command};
+use crate::finish_command::{claim_as_agent, record_finish_end, run_finish_command};
 use crate::link::AgentMessage;
 use crate::monitor::JobLocation;
 use crate::run::HANDED_OVER_STATUS;
@@ -75,7 +73,9 @@ fn finish_lost_job(arguments: &ReleaseArguments) -> anyhow::Result<()> {
     let mut events = EventWriter::open_shared(arguments.events.as_deref())?;
     events.write_event(&EventRecord::create_now(outcome.to_event(), None));
     if let Some(script) = &arguments.on_finish {
-        finish_without_launcher(script, directory, job, &outcome, |it| events.write_event(&it));
+        let write_event = |record| events.write_event(&record);
+        finish_without_launcher(script, directory, job, &outcome, Duration::ZERO, write_event)
+            .context("cannot start --on-finish")?;
     }
     Ok(())
 }
@@ -171,24 +171,23 @@ pub(super) fn end_agent(
     }
     let Some(job) = job.filter(|_| !is_reported) else { return Ok(exit_code) };
     let step = reporter.owner_step.as_ref();
-    let (is_watcher, may_release) =
-        match arguments.node.on_finish.as_deref().filter(|_| has_job_ended) {
-            // The agent that runs the command releases the allocation afterwards.
-            Some(script) => {
-                // The command belongs in the allocation of the script, if a voter is left there.
-                if step.is_none() {
-                    std::thread::sleep(arguments.job.failure_timeout * 3);
-                }
-                let write_event =
-                    |record| reporter.events.lock().expect("no writer panics").write_event(&record);
-                let has_run =
-                    finish_without_launcher(script, directory, job, &outcome, write_event);
-                (has_run && step.is_some(), has_run)
+    let finish_result =
+        arguments.node.on_finish.as_deref().filter(|_| has_job_ended).map(|script| {
+            // The command belongs in the allocation of the script, if a voter is left there.
+            if step.is_none() {
+                std::thread::sleep(arguments.job.failure_timeout * 3);
             }
-            None => {
-                (step.is_some_and(|step| orphans::elect_watcher(directory, job, step)), is_leader)
-            }
-        };
+            let write_event =
+                |record| reporter.events.lock().expect("no writer panics").write_event(&record);
+            let timeout = arguments.job.get_unrecoverable_timeout();
+            finish_without_launcher(script, directory, job, &outcome, timeout, write_event)
+                .inspect_err(|error| tracing::warn!("cannot start --on-finish: {error:#}"))
+        });
+    let (is_watcher, may_release) = match finish_result {
+        // The agent that runs the command releases the allocation afterwards.
+        Some(Ok(has_run)) => (has_run && step.is_some(), has_run),
+        _ => (step.is_some_and(|step| orphans::elect_watcher(directory, job, step)), is_leader),
+    };
     if is_watcher {
         let lost_outcome = (!has_job_ended && reporter.link.is_some()).then_some(&outcome);
         become_watcher(arguments, job, outcome.get_exit_status(), lost_outcome);
@@ -231,11 +230,11 @@ fn finish_without_launcher(
     directory: &Path,
     job: JobId,
     outcome: &Outcome,
+    outage_timeout: Duration,
     write_event: impl FnMut(EventRecord),
-) -> bool {
-    // The voters leave only once the output is complete.
-    if has_staged_output(directory, job) || !claim_finish_command(directory, job) {
-        return false;
+) -> anyhow::Result<bool> {
+    if !claim_as_agent(directory, job, outage_timeout)? {
+        return Ok(false);
     }
     // This agent's stderr leads to the lost host.
     let open_log =
@@ -243,7 +242,7 @@ fn finish_without_launcher(
     let outputs = [(); 2].map(|()| open_log().map_or_else(|_| Stdio::null(), Stdio::from));
     run_finish_command(script, outcome.get_exit_status(), outputs, write_event);
     warn_on_error(record_finish_end(directory, job));
-    true
+    Ok(true)
 }
 
 /// Waits until the stdout of saved epochs has left this process, or a termination signal arrives.

@@ -36,8 +36,8 @@ use respare_types::Layout;
 use respare_types::event::{EventRecord, Outcome};
 
 use crate::events::EventWriter;
-use crate::finish_command::{claim_finish_command, run_finish_command};
-use crate::job_directory::repeat_during_outage;
+use crate::finish_command::{claim_as_launcher, run_finish_command};
+use crate::job_directory::{repeat_during_outage, repeat_until_signal};
 use crate::message_spool::get_spool_directory;
 pub use arguments::RunArguments;
 pub use batch_script::{TRACER_SUBCOMMAND, run_tracer};
@@ -236,6 +236,11 @@ pub fn run_job(
     let is_delivered = matches!(stdout_result, Ok(true));
     let mut is_directory_needed = job.is_some()
         && (!outcome.has_complete_output() || !is_delivered || spare_commands.is_some());
+    // A job with another outcome can have waited for the file system already.
+    let end_timeout = match outcome.has_complete_output() {
+        true => options.get_unrecoverable_timeout(),
+        false => Duration::ZERO,
+    };
     if let Some(job) = job {
         let directory = OutputDirectory::new(&options.output_directory, job);
         // Every agent that knew of the commit may have died.
@@ -243,7 +248,9 @@ pub fn run_job(
             respare_publisher::commit_plans(&directory, epoch)
                 .unwrap_or_else(|error| tracing::warn!("{error}"));
         }
-        match respare_publisher::mark_job_finished(&options.output_directory, job, &outcome) {
+        let mark_job =
+            || Ok(respare_publisher::mark_job_finished(&options.output_directory, job, &outcome)?);
+        match repeat_until_signal(end_timeout, mark_job) {
             Err(error) if outcome.has_complete_output() => {
                 (outcome, is_directory_needed) = (Outcome::Failed(error.to_string()), true);
             }
@@ -286,7 +293,13 @@ pub fn run_job(
     }
     let finish_script = arguments.node.on_finish.as_deref().filter(|_| {
         matches!(ending, Ending::Finished(_))
-            && job.is_some_and(|job| claim_finish_command(&options.output_directory, job))
+            && job.is_some_and(|job| {
+                repeat_until_signal(end_timeout, || {
+                    claim_as_launcher(&options.output_directory, job)
+                })
+                .inspect_err(|error| tracing::warn!("cannot start --on-finish: {error:#}"))
+                .unwrap_or(false)
+            })
     });
     if !is_directory_needed && options.requested_output_directory.is_none() {
         crate::job_directory::remove_job_directory(&options.output_directory);

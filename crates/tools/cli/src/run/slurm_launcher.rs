@@ -296,7 +296,7 @@ pub async fn run_in_allocation(
     if let Some(job) = observer.job.filter(|_| observer.launch_index.is_some())
         && arguments.node.on_finish.is_some()
         && observer.outcome.is_some()
-        && !claim_finish_command(&options.output_directory, job)
+        && !claim_finish_command(&options.output_directory, job).is_ok_and(|is_own| is_own)
     {
         // An agent has taken this launcher for lost, and the end of its step would kill the command.
         while is_finish_command_running(&options.output_directory, job)

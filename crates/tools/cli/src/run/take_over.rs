@@ -1,5 +1,6 @@
 //! Both sides of `respare run --take-over`.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -83,6 +84,7 @@ impl TakeOver {
 /// Waits for a job that starts, ends or is silent, so that `None` means that no job uses the directory.
 fn wait_for_running_job(options: &JobOptions) -> anyhow::Result<Option<(PathBuf, JobView)>> {
     let mut answered_at = Instant::now();
+    let mut printed_messages = BTreeSet::new();
     loop {
         let mut answers = Vec::new();
         for (path, job) in list_unfinished_jobs(options.requested_output_directory.as_deref())? {
@@ -104,7 +106,11 @@ fn wait_for_running_job(options: &JobOptions) -> anyhow::Result<Option<(PathBuf,
                 return Ok(Some((path, view)));
             }
             Ok(_) => answered_at = Instant::now(),
-            Err(_) if answered_at.elapsed() < options.get_unrecoverable_timeout() => {}
+            Err(error) if answered_at.elapsed() < options.get_unrecoverable_timeout() => {
+                if printed_messages.insert(error.root_cause().to_string()) {
+                    print_diagnostic(&format!("--take-over waits for the job: {error:#}"));
+                }
+            }
             Err(error) => {
                 return Err(error.context(format!(
                     "--take-over has not reached the job in {} within --unrecoverable-timeout",
