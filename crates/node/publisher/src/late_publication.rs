@@ -15,7 +15,9 @@ use std::path::{Path, PathBuf};
 use respare_types::Epoch;
 
 use crate::change_writer::ChangeWriter;
-use crate::copied_publication::{is_extended_by_change, restore_sealed_attributes};
+use crate::copied_publication::{
+    has_lost_times, is_extended_by_change, mark_legacy_copy, restore_sealed_attributes,
+};
 use crate::directory::{OutputDirectory, get_staging_path, is_absent};
 use crate::error::{IoContext, OutputError, Result};
 use crate::journal::{EventKind, Journal};
@@ -66,6 +68,7 @@ pub(crate) fn abandon_relocated_epoch(
     if paths.is_empty() {
         return Ok(false);
     }
+    mark_legacy_copy(directory, changes)?;
     let Some(previous_path) = directory.find_previous_path(&directory.staging)? else {
         return Ok(false);
     };
@@ -142,8 +145,7 @@ impl<'a> ChangeWriter<'a> {
         journal: &Journal,
         replay: Option<&Replay<'a>>,
     ) -> Result<bool> {
-        let has_lost_times =
-            self.directory.find_time_reset()?.is_some_and(|reset| reset.next_claim_time.is_none());
+        let has_lost_times = has_lost_times(self.directory, changes)?;
         let progress = Progress::read(self.directory, epoch)?;
         let (mut applied, mut pending, mut lagging_mounts) =
             (Vec::new(), Vec::new(), HashSet::new());

@@ -30,6 +30,8 @@ const RECORD_NAME: &str = "launch";
 const TEMPORARY_USE_MARKER_NAME: &str = "uses-tmpdir";
 /// A marker with the path of the record's `state_root`, which other users of the directory can read too.
 const ROOT_MARKER_NAME: &str = "state-root";
+/// Without a record, a marker that describes the directory of which this one is a copy.
+const ORIGINAL_MARKER_NAME: &str = "original";
 
 #[derive(Serialize, Deserialize)]
 pub struct DirectoryIdentity {
@@ -146,10 +148,15 @@ impl OutputDirectory {
         Ok(read_marker(&self.staging.join(TEMPORARY_USE_MARKER_NAME))?.is_some())
     }
 
+    /// Records that this directory is a copy of an unknown one. It has no effect on a job with a record.
+    pub(crate) fn mark_copy(&self) -> Result<()> {
+        self.create_marker("another directory".as_ref(), &self.staging.join(ORIGINAL_MARKER_NAME))
+    }
+
     /// Returns the directory of which this one is a copy. `staging` is its staging directory.
     pub(crate) fn find_original(&self, staging: &Path) -> Result<Option<PathBuf>> {
         let Some(LaunchRecord { state_root, .. }) = LaunchRecord::read(staging)? else {
-            return Ok(None);
+            return read_marker(&staging.join(ORIGINAL_MARKER_NAME));
         };
         Ok((!state_root.matches(&self.state_root)?).then(|| state_root.path.into()))
     }
@@ -163,6 +170,7 @@ impl OutputDirectory {
             // Earlier releases write only the record, which other users cannot read.
             None => match LaunchRecord::read(staging) {
                 Err(error) if error.get_io_kind() == Some(ErrorKind::PermissionDenied) => None,
+                Ok(None) => read_marker(&staging.join(ORIGINAL_MARKER_NAME))?,
                 record => record?.map(|record| record.state_root.path.into()),
             },
         };

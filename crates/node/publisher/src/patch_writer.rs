@@ -10,7 +10,7 @@ use rustix::fs::{Advice, fadvise};
 use crate::appends::{Appender, report_growth};
 use crate::attributes::{Attributes, open_handle, reopen_handle};
 use crate::change_writer::ChangeWriter;
-use crate::directory::{find_metadata, report_damage};
+use crate::directory::{find_metadata, remove_file_if_present, report_damage};
 use crate::error::{IoContext, IoTolerance, Result};
 use crate::name::OutputName;
 use crate::nfs;
@@ -112,6 +112,8 @@ impl ChangeWriter<'_> {
                 }
             }
             let mut appender = Appender::open(path, &handle)?;
+            let link =
+                is_truncated.then(|| self.lock.link_rewritten_file(path, content)).transpose()?;
             let initial_length = appender.get_initial_length();
             let is_extended = length > previous_length;
             let mut is_sole_writer =
@@ -139,6 +141,7 @@ impl ChangeWriter<'_> {
             if !is_sole_writer
                 && (is_truncated || length != previous_length || content.extents.iter().any(is_old))
             {
+                link.as_deref().map_or(Ok(()), remove_file_if_present)?;
                 let length = find_metadata(path)?.map_or(0, |metadata| metadata.len());
                 return self.reject_change(report_growth(path, previous_length, length));
             }
@@ -154,8 +157,8 @@ impl ChangeWriter<'_> {
             let metadata =
                 result.and_then(|()| nfs::flush_writes(&file)).and_then(|()| file.metadata());
             let metadata = metadata.context("write", path)?;
-            if is_truncated {
-                self.lock.record_rewrite(path)?;
+            if let Some(link) = &link {
+                self.lock.record_rewrite(path, link)?;
             }
             let attributes = attributes.merge_changes(self.get_base_attributes(change), &metadata);
             let attributes =

@@ -33,6 +33,8 @@ use crate::sealed_content::{starts_with_content, write_file};
 /// as long as the epoch's total stays below the second limit. One node reads these bytes.
 const MAX_COMPARED_FILE_BYTES: u64 = 16 << 20;
 const MAX_COMPARED_EPOCH_BYTES: u64 = 256 << 20;
+/// The same limit for a file that the program has changed without `O_APPEND`, which one node has to write again.
+const MAX_REWRITTEN_FILE_BYTES: u64 = 1 << 20;
 
 /// The steps with which one call creates a directory and entries below it.
 pub(crate) struct Tree<'a> {
@@ -188,12 +190,11 @@ impl<'a> ChangeWriter<'a> {
     }
 
     /// Returns whether another process may have `path` open for writing. If the kernel cannot tell, it counts
-    /// the file's `length` toward the limits.
-    fn may_have_writer(&self, path: &Path, length: u64) -> bool {
+    /// the file's `length` toward `max_length` and the epoch's limit.
+    fn may_have_writer(&self, path: &Path, length: u64, max_length: u64) -> bool {
         has_writer(path).unwrap_or_else(|| {
             let total = self.compared_bytes.get() + length;
-            let is_in_limits =
-                length <= MAX_COMPARED_FILE_BYTES && total <= MAX_COMPARED_EPOCH_BYTES;
+            let is_in_limits = length <= max_length && total <= MAX_COMPARED_EPOCH_BYTES;
             if is_in_limits {
                 self.compared_bytes.set(total);
             }
@@ -229,16 +230,44 @@ impl<'a> ChangeWriter<'a> {
         let Some(file) = file.filter(fs::Metadata::is_file) else { return Ok(None) };
         let path = self.directory.get_published_path(name);
         // Ranks that finish their restart files and rename them must not make one node write those again.
-        let is_attached = || match step.change.history.is_appended {
-            true => self.may_have_writer(&path, length.max(step.get_length())),
-            false => has_writer(&path) == Some(true),
+        let max_length = match step.change.history.is_appended {
+            true => MAX_COMPARED_FILE_BYTES,
+            false => MAX_REWRITTEN_FILE_BYTES,
         };
+        let is_attached = || self.may_have_writer(&path, length.max(step.get_length()), max_length);
         // A predecessor can have begun the step, or have finished it.
         let is_in_place = self.lock.is_interrupted(name)?
             || file.nlink() == 1
                 && [length, step.get_length()].contains(&file.len())
                 && (self.has_foreign_group(step, &file)? || is_attached());
         Ok(is_in_place.then_some(length))
+    }
+
+    /// Returns whether `step` truncates a published file that keeps its inode for the program, although the epoch
+    /// unlinks that name before or later, and that another process may have open for writing.
+    pub(crate) fn is_attached_rewrite(&self, replay: &Replay, step: &Step) -> Result<bool> {
+        let name = step.version.name;
+        let Some(lifetime) = step.version.lifetime_index.map(|index| &replay.lifetimes[index])
+        else {
+            return Ok(false);
+        };
+        let published_origin = self.previous_step.map_or(Some(name), |previous| {
+            replay.lifetimes[previous.version.lifetime_index?].inode_origin
+        });
+        if !self.revisions[name].is_unlinked
+            || step.peer_name.is_some()
+            || published_origin.is_none_or(|origin| lifetime.inode_origin != Some(origin))
+        {
+            return Ok(false);
+        }
+        let (file, path) = (
+            self.directory.find_published_metadata(name)?,
+            self.directory.get_published_path(name),
+        );
+        let Some(file) = file.filter(fs::Metadata::is_file) else { return Ok(false) };
+        Ok(self.lock.is_interrupted(name)?
+            || file.nlink() == 1
+                && self.may_have_writer(&path, step.get_length(), MAX_REWRITTEN_FILE_BYTES))
     }
 
     /// Makes `path` a link of the published file that `step` renames, if that has a foreign group, or another process
@@ -275,7 +304,8 @@ impl<'a> ChangeWriter<'a> {
                 }
         };
         if !is_unchanged(&file)
-            || !(has_foreign_group || self.may_have_writer(&source_path, length))
+            || !(has_foreign_group
+                || self.may_have_writer(&source_path, length, MAX_COMPARED_FILE_BYTES))
         {
             return Ok(false);
         }

@@ -3,20 +3,28 @@
 //! A step renames a temporary entry to its name. That rename also removes the temporary name, so the absence of
 //! the latter proves it, atomically and on the same file system.
 //!
+//! No record is atomic with the last write of a rewrite in place. That step keeps a link to the file, through which
+//! a successor compares the content.
+//!
 //! ```text
 //! WORK/temporary-X.step        a link to EPOCH-INDEX, the step that is about to rename WORK/temporary-X
 //! WORK/temporary-X.cancelled   that entry, if a successor was first
+//! WORK/temporary-Z.rewrite     a link to EPOCH-INDEX/CHECKSUM, the step that rewrites the file WORK/temporary-Z
 //! renamed/EPOCH-INDEX          that step has published its name
 //! renamed/EPOCH-INDEX-tree     that step has published its directory with all entries; see `published_renames`
 //! renamed/work-Y               a successor has begun to remove the entries of that work directory
 //! ```
 
 use std::ffi::OsStr;
-use std::io::ErrorKind;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use respare_coding::compute_checksum;
 use respare_types::Epoch;
 
+use crate::attributes::open_for_reading;
 use crate::directory::{
     find_metadata, read_marker, remove_file_if_present, remove_tree_if_present,
 };
@@ -24,9 +32,11 @@ use crate::error::{IoContext, IoTolerance, Result};
 use crate::nfs;
 use crate::publisher::reach_fault_point;
 use crate::publishing_lock::PublishingLock;
+use crate::record::{Content, split_at_blocks};
 
 const RENAMED_DIRECTORY: &str = "renamed";
 const RECORD_EXTENSION: &str = "step";
+const REWRITE_EXTENSION: &str = "rewrite";
 const CANCELLED_EXTENSION: &str = "cancelled";
 
 pub(crate) struct CurrentStep {
@@ -43,6 +53,20 @@ pub(crate) fn remove_rename_record(temporary: &Path) -> Result<()> {
 
 fn format_tree_key(epoch: Epoch, index: usize) -> String {
     format!("{epoch}-{index}-tree")
+}
+
+fn combine_checksums(checksums: impl Iterator<Item = u64>) -> String {
+    compute_checksum(&Vec::from_iter(checksums.flat_map(u64::to_le_bytes))).to_string()
+}
+
+fn read_combined_checksum(path: &Path) -> io::Result<String> {
+    let file = open_for_reading(path)?;
+    nfs::drop_cached_data(&file)?;
+    let checksums = split_at_blocks(0..file.metadata()?.len()).into_iter().map(|range| {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        file.read_exact_at(&mut bytes, range.start).map(|()| compute_checksum(&bytes))
+    });
+    Ok(combine_checksums(checksums.collect::<io::Result<Vec<_>>>()?.into_iter()))
 }
 
 impl PublishingLock {
@@ -102,9 +126,38 @@ impl PublishingLock {
         self.check_holder()
     }
 
-    /// Records that the current step has given `path` its whole content in place.
-    pub(crate) fn record_rewrite(&self, path: &Path) -> Result<()> {
-        self.record_rename(&self.generate_temporary_path(path)?, path)
+    /// Call it once the current step has truncated `path`, and before it writes `content`. Returns the argument
+    /// of [`Self::record_rewrite`].
+    pub(crate) fn link_rewritten_file(&self, path: &Path, content: &Content) -> Result<PathBuf> {
+        let link = self.generate_temporary_path(path)?;
+        let mut step = self.current_step.lock().expect("no publisher panics");
+        let Some(step) = step.as_mut().filter(|step| step.path == path) else { return Ok(link) };
+        let checksum = combine_checksums(content.extents.iter().map(|extent| extent.checksum));
+        let record_path = link.with_extension(REWRITE_EXTENSION);
+        self.directory.create_marker(&Path::new(&step.key).join(checksum), &record_path)?;
+        step.record_paths.push(record_path);
+        // The file can be another user's, or be under another quota. Without the link, a successor repeats the step.
+        fs::hard_link(path, &link)
+            .unwrap_or_else(|error| tracing::debug!("cannot link {}: {error}", path.display()));
+        Ok(link)
+    }
+
+    /// Records that the current step has given `path` its whole content in place, and removes `link`.
+    pub(crate) fn record_rewrite(&self, path: &Path, link: &Path) -> Result<()> {
+        self.record_rename(&self.generate_temporary_path(path)?, path)?;
+        remove_file_if_present(link)
+    }
+
+    /// Notes the step of `record`, in a predecessor's directory, if its file is complete, and removes the link.
+    fn resolve_rewrite(&self, record: &Path) -> Result<()> {
+        let (value, link) = (read_marker(record)?.unwrap_or_default(), record.with_extension(""));
+        // Whatever keeps the file from being read, repeating the step loses nothing.
+        if let Some((key, checksum)) = value.parent().zip(value.file_name())
+            && read_combined_checksum(&link).is_ok_and(|actual| checksum == actual.as_str())
+        {
+            self.directory.create_staging_directory(&self.get_renamed_path(key.as_os_str()))?;
+        }
+        remove_file_if_present(&link)
     }
 
     /// Returns whether an earlier holder of the lock has published the name of the current step.
@@ -120,6 +173,10 @@ impl PublishingLock {
     /// the ones that have happened. Call it before any entry is removed.
     pub(crate) fn resolve_renames(&self, work: &Path, entries: &[PathBuf]) -> Result<()> {
         let removal_marker = self.get_renamed_path(work.file_name().unwrap_or_default());
+        entries
+            .iter()
+            .filter(|it| it.extension() == Some(REWRITE_EXTENSION.as_ref()))
+            .try_for_each(|record| self.resolve_rewrite(record))?;
         for record in entries.iter().filter(|it| it.extension() == Some(RECORD_EXTENSION.as_ref()))
         {
             let Some(key) = read_marker(record)? else { continue };

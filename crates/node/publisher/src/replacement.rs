@@ -4,6 +4,7 @@
 //! request names no work directory, so the server executes it for a fenced publisher too. The publisher
 //! therefore moves such a file aside itself, into its work directory. If it stops there, the next holder
 //! of the lock moves the file back. The request that removes a directory names no work directory either.
+//! If the publisher misses the holder, and the late request hides its successor's file, it links that file back.
 //!
 //! ```text
 //! WORK/temporary-X          the new entry
@@ -11,8 +12,9 @@
 //! moved/temporary-X.old     a link to its published path
 //! ```
 
-use std::fs;
+use std::fs::{self, Metadata};
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::directory::{
@@ -24,6 +26,7 @@ use crate::nfs;
 use crate::publisher::reach_fault_point;
 use crate::publishing_lock::PublishingLock;
 use crate::rename_records::remove_rename_record;
+use crate::revision::Revision;
 
 const MOVED_DIRECTORY: &str = "moved";
 const MOVED_EXTENSION: &str = "old";
@@ -31,6 +34,28 @@ const MOVED_EXTENSION: &str = "old";
 fn move_entry_back(entry: &Path, path: &Path) -> Result<()> {
     let result = nfs::rename_entry(entry, path).tolerate(ErrorKind::NotFound);
     result.map(drop).context("move a file back to", path)
+}
+
+/// Call it after a rename over `path`, which was `old_file`, has failed. The client's hidden name for `old_file` starts
+/// with its inode number, so any other file with such a name has been hit by a late request.
+fn restore_hidden_file(path: &Path, old_file: &Metadata) -> Result<()> {
+    let prefix = format!(".nfs{:016x}", old_file.ino());
+    let parent = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(".".as_ref());
+    for name in nfs::read_names(parent).context("list", parent)? {
+        let hidden = parent.join(&name);
+        // The server can reuse the inode number.
+        if name.to_string_lossy().starts_with(&prefix)
+            && find_metadata(&hidden)?.is_some_and(|file| {
+                file.ino() != old_file.ino() || !Revision::from_metadata(old_file).matches(&file)
+            })
+        {
+            // Unlike a rename, a link keeps an even later version.
+            let result = nfs::use_current_entry(path, || fs::hard_link(&hidden, path));
+            result.tolerate(ErrorKind::AlreadyExists).context("move a file back to", path)?;
+            remove_file_if_present(&hidden)?;
+        }
+    }
+    Ok(())
 }
 
 impl PublishingLock {
@@ -42,7 +67,15 @@ impl PublishingLock {
         let is_open = nfs::is_used()
             && self.open_paths.lock().expect("no publisher panics").contains_path(path)
             && nfs::is_on_nfs(temporary);
-        if is_open { self.move_aside(path, temporary, |_| rename()) } else { rename() }
+        if is_open {
+            return self.move_aside(path, temporary, |_| rename());
+        }
+        let old_file = nfs::is_used().then(|| path.symlink_metadata().ok()).flatten();
+        rename().inspect_err(|_| {
+            if let Some(Err(error)) = old_file.map(|file| restore_hidden_file(path, &file)) {
+                tracing::debug!("{error}");
+            }
+        })
     }
 
     /// Like [`Self::remove_empty_directory`]. If another process has just created an entry, `path` is absent

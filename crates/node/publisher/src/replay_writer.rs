@@ -1,5 +1,7 @@
 //! Applies the steps of an epoch. A successor repeats one step at most, and those that a power loss has undone.
 
+pub(crate) mod removed_logs;
+
 use std::collections::{HashMap, HashSet};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -261,6 +263,13 @@ impl<'a> ChangeWriter<'a> {
             let is_only_step = previous.is_none() && step.version.is_final;
             self.is_own_entry = false;
             let mount = self.begin_step(&mut progress, index, &path, !step.version.is_final)?;
+            if !self.is_skipped_append(step.change)
+                && self.apply_to_removed_log(epoch, replay, step)?
+            {
+                self.finish_step(&progress, mount, index)?;
+                self.release_step(epoch, index, &links, &mut tree)?;
+                continue;
+            }
             if is_first_visit && !is_only_step {
                 if let Some(base) = base {
                     self.repair_version(replay, base, base.get_length().min(step.get_length()))?;
@@ -310,6 +319,10 @@ impl<'a> ChangeWriter<'a> {
             if !is_whole && let Some(prepared) = self.prepared_paths.remove(name) {
                 remove_file_if_present(&prepared)?;
             }
+            // The other steps of the name have no bearing on this one, which is then written in place.
+            let is_unlinked = self.revisions[name].is_unlinked;
+            let is_attached = base.is_none() && self.is_attached_rewrite(replay, step)?;
+            self.revisions.entry(name).or_default().is_unlinked &= !is_attached;
             if self.apply_linked_rename(replay, step, &path)? {
                 step.get_revision().into_iter().for_each(|it| self.add_revision(name, it));
             } else if is_whole {
@@ -317,6 +330,7 @@ impl<'a> ChangeWriter<'a> {
             } else {
                 self.apply_version(replay, step, base, previous.is_none())?;
             }
+            self.revisions.entry(name).or_default().is_unlinked = is_unlinked;
             // The next step, and its successor, know the linked file by the attributes of this version.
             if step.is_partial && self.is_linked_to_peer(step)? {
                 self.apply_version(replay, step, Some(step), false)?;

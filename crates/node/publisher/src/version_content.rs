@@ -67,7 +67,13 @@ impl<'a> VersionContent<'a> {
     }
 
     pub fn create_replacement(&self) -> Result<ChangeKind> {
-        let content = self.read_ranges(&split_at_blocks(0..self.length))?;
+        self.create_tail(0)
+    }
+
+    /// Returns the change that creates a file with the bytes from `offset` on.
+    pub fn create_tail(&self, offset: u64) -> Result<ChangeKind> {
+        let mut content = self.read_ranges(&split_at_blocks(offset..self.length))?;
+        content.extents.iter_mut().for_each(|extent| extent.offset -= offset);
         Ok(ChangeKind::Replace { content, attributes: self.attributes })
     }
 

@@ -35,6 +35,8 @@ pub struct Lifetime<'a> {
     pub has_unsaved_overwrite: bool,
     /// The name and the length that the file has had at the start of the epoch, if the program then changes it.
     pub initial_file: Option<(&'a OutputName, u64)>,
+    /// The name that its inode has had at the start of the epoch. A truncating open begins a lifetime, but keeps the inode.
+    pub inode_origin: Option<&'a OutputName>,
     version_indexes: Vec<usize>,
     /// Set from an open until a reported write. The file can change meanwhile, by `sendfile` or a mapping.
     unreported: Option<Unreported>,
@@ -110,7 +112,9 @@ impl<'a> Versions<'a> {
             if *is_absent && !self.lifetime_indexes.contains_key(name) {
                 self.absent_names.insert(name);
             }
+            let inode_origin = self.find_inode_origin(name).filter(|_| *is_open && !*is_absent);
             let index = self.begin_lifetime(name);
+            self.lifetimes[index].inode_origin = inode_origin;
             let unreported = Unreported { length: 0, modified: None, close_position: None };
             self.lifetimes[index].unreported = is_open.then_some(unreported);
             let cause = if *is_open { Cause::Creation } else { Cause::Other };
@@ -133,6 +137,7 @@ impl<'a> Versions<'a> {
             Some(None) => return,
             None => {
                 let index = self.begin_lifetime(name);
+                self.lifetimes[index].inode_origin = Some(name);
                 self.lifetimes[index].initial_file = match kind {
                     EventKind::Open(FileStatus { length, .. })
                     | EventKind::Update(FileStatus { length, .. })
@@ -200,6 +205,12 @@ impl<'a> Versions<'a> {
         }
     }
 
+    /// Returns the [`Lifetime::inode_origin`] of the current entry of `name`.
+    fn find_inode_origin(&self, name: &'a OutputName) -> Option<&'a OutputName> {
+        let Some(&index) = self.last_version_indexes.get(name) else { return Some(name) };
+        self.lifetimes[self.versions[index].lifetime_index?].inode_origin
+    }
+
     fn begin_lifetime(&mut self, name: &'a OutputName) -> usize {
         self.lifetime_indexes.insert(name, Some(self.lifetimes.len()));
         self.lifetimes.push(Lifetime {
@@ -207,6 +218,7 @@ impl<'a> Versions<'a> {
             overwrites: Vec::new(),
             has_unsaved_overwrite: false,
             initial_file: None,
+            inode_origin: None,
             version_indexes: Vec::new(),
             unreported: None,
         });

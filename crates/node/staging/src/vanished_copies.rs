@@ -36,6 +36,8 @@ impl Workspace {
             Ok(Some(ChangeKind::Patch { previous_length, .. })) => {
                 match self.find_published(name)? {
                     Some(Entry { metadata, .. }) => Ok(!metadata.is_file()
+                        || metadata.len() < *previous_length
+                            && self.directory.has_restarted_log(name)?
                         || metadata.len() == 0
                             && (*previous_length > 0 || self.read_origin_length(name)? > Some(0))),
                     None => Ok(true),

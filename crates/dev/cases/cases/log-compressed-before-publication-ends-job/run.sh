@@ -1,6 +1,6 @@
 #!/bin/bash
 # The user compresses a closed log between a checkpoint and its publication. The job must continue, and the parts must hold
-# each line once. CONTROL=1 compresses no log.
+# each line once. The same holds for a log that is copied and emptied. CONTROL=1 changes no log.
 # shellcheck disable=SC1091,SC2154
 source "$(dirname "$0")/../common/common.sh"
 source "$common_directory/job_events.sh"
@@ -16,8 +16,9 @@ launcher_pid=$!
 wait_until grep -qs 'b 99' b.log
 open_gates
 wait_for_held_publication
-[ -n "${CONTROL:-}" ] || gzip a.log
+[ -n "${CONTROL:-}" ] || { gzip a.log; gzip --keep b.log; : > b.log; }
 release_publication
 wait "$launcher_pid" || { echo "THE JOB HAS ENDED: $(tail -n 1 ../stderr)"; exit 1; }
 shopt -s nullglob
 diff <(seq -f 'a %g' 0 199) <(zcat -f a.log.g[z] a.lo[g])
+diff <(seq -f 'b %g' 0 199) <(zcat -f b.log.g[z] b.lo[g])

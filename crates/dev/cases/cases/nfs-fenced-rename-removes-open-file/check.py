@@ -3,6 +3,7 @@
 pause: the agent is stopped before its call, and another user reads the file.
 partition: the host is cut off as it sends its next RENAME request (NFS 3), and the job's user reads the file.
 foreign: likewise, but another user reads the file.
+closed: likewise, and that user closes it while the host is cut off.
 retention: likewise, but the rank reads the file, which it may not link.
 """
 
@@ -28,7 +29,7 @@ def wait_for_stopped_host(job):
 
 
 def start_reader(host, variant):
-    prefix = host.get_root_prefix() if variant in ("pause", "foreign") else host.get_user_prefix("/")
+    prefix = host.get_root_prefix() if variant in ("pause", "foreign", "closed") else host.get_user_prefix("/")
     script = f"exec 3< {nfs_site.MOUNT_DIRECTORY}/{variant}/pointer; echo; read line"
     reader = subprocess.Popen([*prefix, "sh", "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert reader.stdout.readline(), "the reader cannot open the file"
@@ -69,6 +70,8 @@ def run_job(variant):
     job.wait_for_event("recovery_completed")
     (control_directory / "release").touch()
     assert nfs_site.wait_until(lambda: read_pointer(directory) == "final", 90), "no final version"
+    while variant == "closed" and readers:
+        readers.pop().communicate()
     if variant != "pause":
         nfs_site.stop_dropping_packets()
         host.connect_port()

@@ -19,9 +19,11 @@ use crate::error::{IoContext, OutputError, Result};
 use crate::journal::Journal;
 use crate::link_search::find_moved_files;
 use crate::name::OutputName;
+use crate::progress::Progress;
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Change, ChangeKind};
 use crate::replay::Replay;
+use crate::replay_writer::removed_logs::record_removed_log;
 use crate::revision::{Revision, is_same_time};
 
 /// The inode numbers of the published files to which patches apply.
@@ -77,7 +79,7 @@ fn is_base_of(change: &Change, file: &Metadata) -> bool {
 }
 
 /// Searches for the files of `base_inodes` that have lost their names. Call it after the publication of `epoch` has
-/// failed with `error`. If it finds one, it returns the error after which a publication is repeated, and else `error`.
+/// failed with `error`. If it finds one, or can start it again, it returns the error after which a publication is repeated, and else `error`.
 pub(crate) fn record_moved_files(
     lock: &PublishingLock,
     epoch: Epoch,
@@ -87,10 +89,11 @@ pub(crate) fn record_moved_files(
 ) -> Result<OutputError> {
     let may_be_moved = error.get_io_kind() == Some(ErrorKind::NotFound)
         || matches!(error, OutputError::Damaged { .. });
-    // Without a replay, the indexes of the steps depend on the names.
-    if !may_be_moved || !lock.is_held() || Replay::create(changes, journal).is_none() {
+    if !may_be_moved || !lock.is_held() {
         return Ok(error);
     }
+    // Without a replay, the indexes of the steps depend on the names.
+    let Some(replay) = Replay::create(changes, journal) else { return Ok(error) };
     let (directory, base_inodes) = (&lock.directory, HashMap::<_, _>::from_iter(base_inodes));
     let get_marker_path =
         |change: &Change| get_markers_path(directory, epoch).join(change.name.compute_key());
@@ -100,7 +103,7 @@ pub(crate) fn record_moved_files(
         if let Some(&inode) = base_inodes.get(&change.name)
             && directory
                 .find_published_metadata(&change.name)?
-                .is_none_or(|file| file.len() == 0 && file.ino() != inode)
+                .is_none_or(|file| file.len() == 0 && !is_base_of(change, &file))
             && read_marker(&get_marker_path(change))?.is_none()
         {
             missing_changes.insert(inode, change);
@@ -121,17 +124,24 @@ pub(crate) fn record_moved_files(
             directory.get_published_path(&name).canonicalize().is_ok_and(|it| it == path);
         Some(name).filter(|name| is_published && !own_names.contains(name))
     };
+    let applied_steps =
+        &replay.steps[..Progress::read(directory, epoch)?.start_index.min(replay.steps.len())];
     let mut error = error;
     for (inode, change) in &missing_changes {
         let new_name = new_paths.get(inode).and_then(|path| convert_path(path));
+        // This comes first, since the marker of the search prevents another attempt.
+        let is_restarted = !new_paths.contains_key(inode)
+            && record_removed_log(lock, epoch, &replay, applied_steps, change)?;
         let marker = get_marker_path(change);
         directory.create_staging_parents(&marker)?;
         lock.write_marker(new_name.as_ref().unwrap_or(&change.name).as_path(), &marker)?;
-        if let Some(new_name) = new_name {
+        if let Some(new_name) = &new_name {
             tracing::info!(
                 "\"{}\" has been renamed to \"{new_name}\", which gets its changes of epoch {epoch}",
                 change.name
             );
+        }
+        if new_name.is_some() || is_restarted {
             let path = directory.get_published_path(&change.name);
             error = OutputError::Io { action: "update", path, cause: ErrorKind::NotFound.into() };
         }

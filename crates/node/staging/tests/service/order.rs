@@ -430,6 +430,9 @@ fn appender_follows_a_file_that_one_epoch_changes_and_renames() {
         ("echo a >> log; mv log old; echo next > log", "own\na\n"),
         ("mv log old; echo next > log; echo b >> old", "own\nb\n"),
         ("echo a >> log; mv log old; echo next > log; echo b >> old", "own\na\nb\n"),
+        ("echo a > log; mv log old; echo next > log", "a\n"),
+        ("echo a > log; echo > marker; echo bc > log; mv log old; echo next > log", "bc\n"),
+        ("mv log old; echo next > log; echo b > old", "b\n"),
     ] {
         for point_index in 0.. {
             let mut node = Node::start();
