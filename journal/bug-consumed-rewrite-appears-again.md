@@ -15,14 +15,17 @@ Neither that write, nor the `link` that creates a file on NFS and Lustre, is ato
 
 ## Fix
 
-Open. A successor cannot tell whether the consumer has taken the old version or the new one, so skipping the step can lose a
-version. For a link, a changed `st_ctime` of the prepared file was rejected as proof, by argument: the program's use of a sealed
-copy and the user's `chmod -R` change it too, and a false proof would lose the file.
+From the truncation until its record, a rewrite in place keeps a link to the file in the work directory, with the checksum of the new
+content. A successor that finds that content knows that the step has published its name, whether the consumer has moved or removed the
+file. Any other content, or no link, repeats the step as before.
+
+Left: [a new file on NFS and Lustre](bug-consumed-link-appears-again.md), and a rewrite to no bytes, whose truncation is its last write.
 
 ## Cost
 
-None.
+A marker, a link and their removals per rewrite in place; not measured. `gzip` refuses the file while it is rewritten, and after a
+failure in that time until the recovery.
 
 ## Test
 
-The case `consumed-rewrite-appears-again`, which is expected to fail.
+The case `consumed-rewrite-appears-again`.

@@ -16,14 +16,16 @@ another user's descriptors.
 
 ## Fix
 
-Open. Two options were rejected by argument. Moving every target aside would leave each pointer absent for a moment. A successor
-that restores a missing name cannot tell this removal from a consumer's, and its extra hard link would make `gzip` refuse the
-file.
+The hidden name starts with the inode number of the file that the client meant to hide. After a failed rename, the fenced publisher lists
+the directory. Any other file under such a name is its successor's, which it links back unless the name exists again. A consumer's removal
+leaves no such name, and no extra link is kept.
+
+Left: [a holder that closes the file before the host returns](bug-nfs-fenced-rename-removes-closed-file.md). The name is also absent for a few requests.
 
 ## Cost
 
-None.
+One `lstat` per replaced file on NFS, and a listing after a failed rename.
 
 ## Test
 
-The case `nfs-fenced-rename-removes-foreign-open-file`, which is expected to fail.
+The case `nfs-fenced-rename-removes-foreign-open-file`.

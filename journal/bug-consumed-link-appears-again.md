@@ -1,0 +1,25 @@
+# A consumed new file appears again on NFS
+
+## Found by
+
+The developer of [the fix for rewrites](bug-consumed-rewrite-appears-again.md).
+
+## Symptom
+
+The publishing node dies directly after it has linked a new file, and a consumer removes that before the recovery. The successor publishes it again.
+
+## Cause
+
+Without `RENAME_NOREPLACE`, the `link` is not atomic with the removal of the temporary name, which is its record.
+
+## Fix
+
+Open.
+
+## Cost
+
+None.
+
+## Test
+
+The case `consumed-link-appears-again`, which is expected to fail.

@@ -1,0 +1,25 @@
+# An edit within a clock tick is overwritten
+
+## Found by
+
+The list of known issues; reproduced by its fixer.
+
+## Symptom
+
+Another process edits a file without changing its length or its modification time, and the publication overwrites that edit.
+
+## Cause
+
+A revision is a length and a time.
+
+## Fix
+
+Open.
+
+## Cost
+
+None.
+
+## Test
+
+The case `edit-within-clock-tick-is-overwritten`, which is expected to fail.
