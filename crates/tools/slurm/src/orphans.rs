@@ -20,6 +20,9 @@ use crate::shared_file::{get_slurm_directory, propose_value, read_value};
 
 const QUERY_INTERVAL: Duration = Duration::from_secs(3);
 const PROBE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The states of a job between a requeue and its next start.
+const WAITING_STATES: [&str; 5] =
+    ["COMPLETING", "PENDING", "REQUEUED", "REQUEUE_HOLD", "SPECIAL_EXIT"];
 
 /// What an allocation that may still have to be released waits for.
 pub enum Obstacle {
@@ -137,6 +140,26 @@ struct BatchJob {
     node_names: Vec<String>,
 }
 
+/// One task of an array has the array's id, which selects all of its tasks.
+fn format_job_id(slurm_job_id: u32, description: &str) -> String {
+    let task = find_field(description, "ArrayJobId").zip(find_field(description, "ArrayTaskId"));
+    task.map_or(slurm_job_id.to_string(), |(array, index)| format!("{array}_{index}"))
+}
+
+/// Cancels the superseded Slurm job `owner` if it waits for a later start than number `restart_count`, in
+/// which its script would run the program again.
+pub fn cancel_requeued_job(owner: u32, restart_count: u32) -> anyhow::Result<()> {
+    let Some(description) = describe_batch_job(owner)? else { return Ok(()) };
+    let get_field =
+        |name| find_field(&description, name).with_context(|| format!("scontrol shows no {name}"));
+    if WAITING_STATES.contains(&get_field("JobState")?)
+        && get_field("Restarts")?.parse::<u32>()? > restart_count
+    {
+        run_slurm_command("scancel", &[&format_job_id(owner, &description)])?;
+    }
+    Ok(())
+}
+
 /// Returns `None` unless the job is a batch job that runs.
 fn query_batch_job(slurm_job_id: u32) -> anyhow::Result<Option<BatchJob>> {
     let Some(description) = describe_batch_job(slurm_job_id)? else { return Ok(None) };
@@ -145,10 +168,8 @@ fn query_batch_job(slurm_job_id: u32) -> anyhow::Result<Option<BatchJob>> {
     if get_field("JobState")? != "RUNNING" {
         return Ok(None);
     }
-    // One task of an array has the array's id, which selects all of its tasks.
-    let task = get_field("ArrayJobId").ok().zip(get_field("ArrayTaskId").ok());
     Ok(Some(BatchJob {
-        id: task.map_or(slurm_job_id.to_string(), |(array, index)| format!("{array}_{index}")),
+        id: format_job_id(slurm_job_id, &description),
         batch_host: get_field("BatchHost")?.to_owned(),
         node_names: expand_node_list(get_field("NodeList")?)?,
     }))
@@ -185,7 +206,7 @@ pub fn cancel_own_job(
     loop {
         wait_for_other_launchers()?;
         if cancel_superseded_job(output_directory, job, owner, |_| {})? {
-            return Ok(());
+            return cancel_requeued_job(owner, crate::step::read_restart_count());
         }
         std::thread::sleep(QUERY_INTERVAL);
     }

@@ -28,6 +28,10 @@ fn read_number(name: &str) -> anyhow::Result<u32> {
     text.parse().with_context(|| format!("{name} is {text:?}; expected a number"))
 }
 
+pub(crate) fn read_restart_count() -> u32 {
+    read_number("SLURM_RESTART_COUNT").unwrap_or(0)
+}
+
 pub(crate) fn read_node_name() -> anyhow::Result<String> {
     std::env::var("SLURMD_NODENAME").context("srun has not set SLURMD_NODENAME")
 }
@@ -47,7 +51,7 @@ impl SlurmStep {
         }
         Ok(Some(Self {
             job_id: read_number("SLURM_JOB_ID")?,
-            restart_count: read_number("SLURM_RESTART_COUNT").unwrap_or(0),
+            restart_count: read_restart_count(),
             step_id: read_number("SLURM_STEP_ID")?,
             task_index: read_number("SLURM_PROCID")?,
             task_count: read_number("SLURM_STEP_NUM_TASKS")?,

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use respare_slurm::lifetime::{QUERY_RETRY_DELAY, read_launch_owner};
-use respare_slurm::orphans::{cancel_superseded_job, release_allocation};
+use respare_slurm::orphans::{cancel_requeued_job, cancel_superseded_job, release_allocation};
 use respare_slurm::shared_file::propose_value;
 use respare_slurm::spare_jobs::list_spare_jobs;
 use respare_types::JobId;
@@ -39,19 +39,25 @@ pub fn end_lost_launch(options: &JobOptions, job: JobId, launch_index: usize, ti
     std::thread::sleep(timeout);
     withdraw_spare_jobs(options, Requester::OtherLaunch);
     // The script of agents that were started without a launcher gets their exit status.
-    let Some((owner, _)) = read_launch_owner(directory, job, launch_index).filter(|&(owner, _)| {
-        respare_slurm::read_job_id().is_some_and(|own_id| own_id != owner)
-            && has_launcher(directory, job, launch_index)
-    }) else {
+    let Some((owner, restart_count)) =
+        read_launch_owner(directory, job, launch_index).filter(|&(owner, _)| {
+            respare_slurm::read_job_id().is_some_and(|own_id| own_id != owner)
+                && has_launcher(directory, job, launch_index)
+        })
+    else {
         return;
     };
-    let has_ended = || {
+    let has_stopped = || {
         if propose_value(&get_hand_over_path(directory, job, launch_index), LOST_VALUE)?
             == LOST_VALUE
         {
             return cancel_superseded_job(directory, job, owner, print_diagnostic);
         }
         Ok(release_allocation(directory, job, owner, print_diagnostic, || {})?.is_none())
+    };
+    let has_ended = || match has_stopped()? {
+        true => cancel_requeued_job(owner, restart_count).map(|()| true),
+        false => Ok(false),
     };
     while !has_ended().inspect_err(|error| tracing::debug!("{error:#}")).unwrap_or(false) {
         std::thread::sleep(QUERY_RETRY_DELAY);

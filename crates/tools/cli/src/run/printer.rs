@@ -32,6 +32,8 @@ const MAX_INPUT_COUNT: usize = 256;
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// After that time, how long the records of a hand-over are repeated.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a launch without a journal repeats a failed write after a hand-over, since only it has that text.
+const UNJOURNALED_RETRY_TIMEOUT: Duration = Duration::from_secs(30 * 60);
 const RECOVERY_ERROR: &str = "cannot read the stdout journal of the previous `respare run`";
 
 pub enum PrinterInput {
@@ -54,6 +56,8 @@ pub struct PrinterSettings {
 /// What the merger's thread shares with the one that writes to stdout.
 #[derive(Default)]
 struct Progress {
+    /// The offset of the merged text that stdout has taken.
+    printed_bytes: AtomicU64,
     /// The offset in the journal's `printed-L`.
     recorded_bytes: AtomicU64,
     has_input_ended: AtomicBool,
@@ -80,6 +84,7 @@ fn copy_to_stdout(
         }
         stdout.write_text(&text, may_retry)?;
         printed_bytes += text.len() as u64;
+        progress.printed_bytes.store(printed_bytes, SeqCst);
         // With an older offset, the next launch can only repeat text.
         if files.as_ref().is_some_and(|files| files.record_printed_bytes(printed_bytes).is_ok()) {
             progress.recorded_bytes.store(printed_bytes, SeqCst);
@@ -134,14 +139,13 @@ impl InputQueue<'_> {
         &mut self.journal.as_mut().expect("this launch has the job").0
     }
 
-    /// Leaves what `merger` has not written to the next launch.
-    fn record_end(&mut self, merger: &StdoutMerger) -> anyhow::Result<()> {
+    /// Leaves the text from `end_offset` on to the next launch. Without a journal, that is what `merger` has not written.
+    fn record_end(&mut self, merger: &StdoutMerger, end_offset: u64) -> anyhow::Result<()> {
         match self.is_journaled {
             true => self.get_journal().write_updates()?,
             false => self.get_journal().write_snapshot(merger)?,
         }
-        let state = merger.get_state();
-        self.get_journal().files.record_end(state.merged_bytes.max(state.skipped_bytes))
+        self.get_journal().files.record_end(end_offset)
     }
 
     /// Repeats `read_journal` until it succeeds or the job has ended. Its file system can have an outage,
@@ -208,6 +212,7 @@ impl Printer {
         let printed_bytes = merger.get_state().skipped_bytes;
         let (progress, files) =
             (Arc::<Progress>::default(), settings.is_journaled.then_some(files));
+        progress.printed_bytes.store(printed_bytes, SeqCst);
         progress.recorded_bytes.store(printed_bytes, SeqCst);
         let thread_progress = progress.clone();
         let thread = std::thread::spawn(move || {
@@ -257,21 +262,25 @@ impl Printer {
     fn finish(self, queue: &mut InputQueue) -> (StdoutMerger, anyhow::Result<()>) {
         let Self { merger, writer, progress, thread, .. } = self;
         drop(writer);
-        progress.has_input_ended.store(true, SeqCst);
+        progress.has_input_ended.store(queue.is_journaled || !queue.is_suspended, SeqCst);
         let join_thread =
             |thread: JoinHandle<_>| thread.join().expect("the printer does not panic");
         if !queue.is_suspended {
             return (merger, join_thread(thread).map_err(Into::into));
         }
+        let wait_for_thread = |deadline| {
+            while !thread.is_finished() && Instant::now() < deadline {
+                std::thread::sleep(RECORD_POLL_INTERVAL);
+            }
+        };
         let deadline = Instant::now() + DELIVERY_TIMEOUT;
-        while !thread.is_finished() && Instant::now() < deadline {
-            std::thread::sleep(RECORD_POLL_INTERVAL);
-        }
-        let files = queue.get_journal().files.clone();
+        wait_for_thread(deadline);
+        let (files, is_journaled) = (queue.get_journal().files.clone(), queue.is_journaled);
+        let merged_bytes = merger.get_state().merged_bytes.max(merger.get_state().skipped_bytes);
         // Without `end-L`, the next launch takes this one for lost, and keeps the ranks' logs.
-        let mut record_end = |is_delivered| loop {
+        let mut record_end = |is_delivered, end_offset| loop {
             let result = files.record_delivery(is_delivered).map_err(Into::into);
-            match result.and_then(|()| queue.record_end(&merger)) {
+            match result.and_then(|()| queue.record_end(&merger, end_offset)) {
                 Err(_) if Instant::now() < deadline + HAND_OVER_TIMEOUT => {
                     std::thread::sleep(RETRY_DELAY)
                 }
@@ -280,9 +289,16 @@ impl Printer {
         };
         let result = if thread.is_finished() {
             let delivery = join_thread(thread);
-            record_end(delivery.is_ok()).and(delivery.map_err(Into::into))
+            // The journal still has the text that stdout has refused.
+            let end_offset = match delivery.is_err() && is_journaled {
+                true => progress.printed_bytes.load(SeqCst),
+                false => merged_bytes,
+            };
+            record_end(delivery.is_ok(), end_offset).and(delivery.map_err(Into::into))
         } else {
-            let result = record_end(false);
+            let result = record_end(false, merged_bytes);
+            wait_for_thread(deadline + UNJOURNALED_RETRY_TIMEOUT);
+            progress.has_input_ended.store(true, SeqCst);
             let delivery = join_thread(thread).and_then(|()| files.record_delivery(true));
             result.and(delivery.map_err(Into::into))
         };
