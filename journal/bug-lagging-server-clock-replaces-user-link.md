@@ -6,7 +6,7 @@ The list of known issues; reproduced by its fixer.
 
 ## Symptom
 
-After a kill, the user sets a link on a server whose clock is behind. The next command replaces it with the job's.
+After a kill, the user sets a link on a server whose clock is behind. The next command replaces it with the job's. If the clock is ahead, it keeps the old link instead of the job's.
 
 ## Cause
 
@@ -14,12 +14,13 @@ A link has no revision, so its time is compared with that of the plan, which is 
 
 ## Fix
 
-Open.
+For a link on another mount, the late publication measures the offset with a new file on each, and converts the time of the plan. It ignores an offset
+of under 2 s, which can come from whole seconds, and assumes that neither clock was set since the kill.
 
 ## Cost
 
-None.
+Three temporary files per such link, only after a kill.
 
 ## Test
 
-The case `lagging-server-clock-replaces-user-link`, which is expected to fail.
+The case `lagging-server-clock-replaces-user-link`.

@@ -191,7 +191,13 @@ impl<'a> ChangeWriter<'a> {
         };
         // A time in the future was set, and says nothing.
         let time = get_modification_time(&metadata);
-        // `saved_at` can be from the clock of another file server.
+        // `saved_at` can be from the clock of another file server, and a link has no revision.
+        let saved_at = match metadata.is_symlink() {
+            true => self
+                .lock
+                .convert_to_server_time(saved_at, &self.directory.get_published_path(name))?,
+            false => saved_at,
+        };
         Ok(saved_at < time
             && time <= (metadata.ctime(), metadata.ctime_nsec())
             && !self.is_known_file(name, &metadata)?)

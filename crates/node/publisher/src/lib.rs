@@ -8,7 +8,7 @@
 //! | Other writers lose nothing | `revision`, `other_writers`, `appends`, `displaced_files`, `fenced_publisher`, `late_publication`, `late_conflict`, `exclusive_names`, `directory_inodes`, `outside_directory_changes` |
 //! | Every version of a file is shown in order | `journal`, `versions`, `replay`, `replay_writer`, `version_content` |
 //! | Stdout is published | `stdout_publisher`, `merger`, `last_stdout`, `log_replacement`, `spool`, `blocking_writer` |
-//! | File operations that all hosts see alike | `directory`, `long_markers`, `attributes`, `extended_attributes`, `file_copy`, `holes`, `file_layout`, `nfs`, `change_time`, `shared_log` |
+//! | File operations that all hosts see alike | `directory`, `long_markers`, `attributes`, `extended_attributes`, `file_copy`, `holes`, `file_layout`, `nfs`, `change_time`, `clock_offset`, `shared_log` |
 
 pub mod appends;
 pub mod attributes;
@@ -16,6 +16,7 @@ mod blocking_writer;
 pub mod change_time;
 mod change_writer;
 pub mod claim;
+mod clock_offset;
 pub mod completion;
 mod copied_publication;
 pub mod deferred_locks;

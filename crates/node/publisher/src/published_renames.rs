@@ -4,7 +4,7 @@
 //! process may hold open for writing gets its new name as a link of the published inode, so that process stays
 //! attached. The old names go in their own steps.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs;
 use std::io::ErrorKind;
@@ -17,16 +17,18 @@ use rustix::fs::{AtFlags, CWD, utimensat};
 
 use crate::attributes::{Attributes, create_timestamps};
 use crate::change_writer::{ChangeWriter, is_same_file};
-use crate::directory::{find_metadata, remove_tree_if_present, sync_path};
+use crate::directory::{find_metadata, remove_file_if_present, remove_tree_if_present, sync_path};
 use crate::error::{IoContext, IoTolerance, Result};
 use crate::name::OutputName;
 use crate::nfs;
+use crate::order::FileTime;
 use crate::other_writers::has_writer;
 use crate::progress::find_step_mount;
 use crate::publisher::reach_fault_point;
-use crate::record::{Change, ChangeKind};
+use crate::record::{Change, ChangeKind, Content};
 use crate::remote::find_mount;
 use crate::replay::{Replay, Step};
+use crate::revision::Revision;
 use crate::sealed_content::{starts_with_content, write_file};
 
 /// A network file system reveals no writer, so every renamed file up to this length is compared and linked,
@@ -78,7 +80,79 @@ impl<'a> Tree<'a> {
     }
 }
 
+/// The published files that an epoch unlinks, by length and time. Without a replay, only those relate the names
+/// of a rename. `None` stands for several files.
+pub(crate) struct RenameSources<'a>(HashMap<(u64, FileTime), Option<&'a OutputName>>);
+
+impl<'a> RenameSources<'a> {
+    pub fn new(changes: &'a [Change]) -> Self {
+        let mut sources = HashMap::new();
+        for Change { name, history, .. } in changes.iter().filter(|it| it.history.is_unlinked) {
+            for revision in history.predecessors.iter().flatten() {
+                let source =
+                    sources.entry((revision.length, revision.modified)).or_insert(Some(name));
+                source.take_if(|other| *other != name);
+            }
+        }
+        Self(sources)
+    }
+}
+
+/// Makes `path` a link of the published file `source`, if that starts with `content`. Returns whether it has.
+fn link_equal_file(source: &Path, content: &Content, path: &Path) -> Result<bool> {
+    // A write through a mapping need not change the modification time.
+    let link = || {
+        Ok(starts_with_content(source, content)?
+            && nfs::use_current_entry(source, || fs::hard_link(source, path)).map(|()| true)?)
+    };
+    // The file can be another user's, have just been taken by a consumer, or be under another quota.
+    let result = link().tolerate(ErrorKind::PermissionDenied).tolerate(ErrorKind::NotFound);
+    let result = result.tolerate(ErrorKind::CrossesDevices).context("link", source)?;
+    Ok(result.flatten().flatten() == Some(true))
+}
+
 impl<'a> ChangeWriter<'a> {
+    /// In an epoch without a replay, prepares a link for `change` if that renames an unchanged file which another
+    /// process may have open for writing. Returns whether a predecessor has published that link.
+    pub(crate) fn prepare_last_rename(
+        &mut self,
+        sources: &RenameSources,
+        Change { name, kind, history, .. }: &'a Change,
+    ) -> Result<bool> {
+        let (ChangeKind::Replace { content, attributes }, Some(revision)) =
+            (kind, Revision::from_change(kind).filter(|_| history.is_unlinked))
+        else {
+            return Ok(false);
+        };
+        let source = sources.0.get(&(revision.length, revision.modified)).copied().flatten();
+        let Some(source) = source.filter(|it| *it != name && !self.kept_names.contains(it)) else {
+            return Ok(false);
+        };
+        let file = self.directory.find_published_metadata(source)?;
+        let Some(file) = file.filter(fs::Metadata::is_file) else { return Ok(false) };
+        if file.nlink() > 1 {
+            let target = self.directory.find_published_metadata(name)?;
+            return Ok(self.lock.may_repeat_changes
+                && revision.matches_exactly(&file)
+                && target.is_some_and(|target| is_same_file(&target, &file)));
+        }
+        let (found, source_path) =
+            (Attributes::from_metadata(&file), self.directory.get_published_path(source));
+        if revision.matches_exactly(&file)
+            && (found.mode, found.group_id) == (attributes.mode, attributes.group_id)
+            && self.may_have_writer(&source_path, revision.length, MAX_COMPARED_FILE_BYTES)
+        {
+            let link =
+                self.lock.generate_temporary_path(&self.directory.get_published_path(name))?;
+            if link_equal_file(&source_path, content, &link)?
+                && let Some(prepared) = self.prepared_paths.insert(name, link)
+            {
+                remove_file_if_present(&prepared)?;
+            }
+        }
+        Ok(false)
+    }
+
     /// Makes all entries of `tree` appear at once, unless its root exists. Returns whether this or an earlier
     /// holder of the lock has done so. `add_entry` gets the index of each step, and the path of its new entry.
     pub(crate) fn publish_tree(
@@ -312,16 +386,7 @@ impl<'a> ChangeWriter<'a> {
         let partial_version = self.get_version_content(replay, step).filter(|_| step.is_partial);
         let partial_version = partial_version.map(|it| it.create_replacement()).transpose()?;
         let content = partial_version.as_ref().and_then(ChangeKind::get_content).unwrap_or(content);
-        // A write through a mapping need not change the modification time.
-        let link = || {
-            Ok(starts_with_content(&source_path, content)?
-                && nfs::use_current_entry(&source_path, || fs::hard_link(&source_path, path))
-                    .map(|()| true)?)
-        };
-        // The file can be another user's, have just been taken by a consumer, or be under another quota.
-        let result = link().tolerate(ErrorKind::PermissionDenied).tolerate(ErrorKind::NotFound);
-        let result = result.tolerate(ErrorKind::CrossesDevices).context("link", &source_path)?;
-        Ok(result.flatten().flatten() == Some(true))
+        link_equal_file(&source_path, content, path)
     }
 
     /// Returns whether both names of the rename that `step` belongs to are links of one published file.

@@ -14,7 +14,7 @@ use crate::error::Result;
 use crate::name::OutputName;
 use crate::order::{self, FileTime, History, order_changes};
 use crate::progress::{Progress, find_step_mount};
-use crate::published_renames::Tree;
+use crate::published_renames::{RenameSources, Tree};
 use crate::record::{Change, ChangeKind};
 use crate::remote::MountId;
 use crate::replay::{Replay, Step};
@@ -90,7 +90,7 @@ impl<'a> ChangeWriter<'a> {
         changes: &'a [Change],
     ) -> Result<()> {
         tracing::info!("publishing only the last version of each file in epoch {epoch}");
-        let steps = order_changes(changes);
+        let (steps, rename_sources) = (order_changes(changes), RenameSources::new(changes));
         let get_change = |index: usize| {
             let (order::Step::Apply(change) | order::Step::RemoveOldFile(change)) = steps[index];
             change
@@ -136,6 +136,8 @@ impl<'a> ChangeWriter<'a> {
                 match step {
                     _ if self.is_skipped_append(change) => {}
                     order::Step::Apply(_) if is_in_tree => self.complete_tree_entry(change)?,
+                    order::Step::Apply(_)
+                        if self.prepare_last_rename(&rename_sources, change)? => {}
                     order::Step::Apply(_) => {
                         self.apply_change(change).and_then(|()| self.publish_holes(change))?
                     }

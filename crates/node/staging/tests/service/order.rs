@@ -404,6 +404,37 @@ fn appender_follows_the_rename_of_a_published_file() {
     }
 }
 
+#[test]
+fn appender_follows_a_rename_in_an_epoch_without_a_replay() {
+    for script in ["mv log old", "mv old older; mv log old; echo next > log"] {
+        for point_index in 0.. {
+            let mut node = Node::start();
+            let mut record =
+                seal_second_script(&mut node, ["echo 1 > old; echo own > log", script]);
+            let batch = std::sync::Arc::get_mut(record.batches.last_mut().unwrap()).unwrap();
+            batch.journal.has_overflowed = true;
+            let directory = OutputDirectory::new(&node.output_directory, node.job_id);
+            respare_publisher::prepare_plans(
+                &directory,
+                0,
+                Generation(0),
+                Epoch(2),
+                &record.batches,
+            )
+            .unwrap();
+            let mut file =
+                fs::File::options().append(true).open(directory.root.join("log")).unwrap();
+            let has_crashed = publish_with_crash(&node, &record, point_index, || {});
+            file.write_all(b"other\n").unwrap();
+            assert_eq!(node.read_output("old"), "own\nother\n", "{script} at {point_index}");
+            assert_eq!(file.metadata().unwrap().nlink(), 1, "{script} at {point_index}");
+            if !has_crashed {
+                break;
+            }
+        }
+    }
+}
+
 /// Fences the publisher of `node`. Returns a function that waits until a later one counts as ended: a child that
 /// another test has just forked shares its lock.
 fn watch_publishers(node: &Node) -> impl Fn() {
