@@ -12,9 +12,9 @@ mod fence;
 mod launcher;
 mod manager;
 mod multi_prog;
+pub mod own_executable;
 mod pmi;
 mod pmi_barrier;
-pub mod own_executable;
 mod pmix;
 #[cfg(test)]
 mod scaling_tests;

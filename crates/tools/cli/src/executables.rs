@@ -22,7 +22,8 @@ use serde::{Deserialize, Serialize};
 pub fn create_own_command() -> io::Result<Command> {
     let path = std::env::current_exe()?;
     // The path names the process in `ps`. That of a replaced file ends with " (deleted)".
-    let mut command = Command::new(if path.exists() { path.clone() } else { find_own_executable() });
+    let mut command =
+        Command::new(if path.exists() { path.clone() } else { find_own_executable() });
     command.arg0(path);
     Ok(command)
 }
