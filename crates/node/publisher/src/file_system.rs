@@ -93,7 +93,7 @@ fn match_marker(directory: &OutputDirectory, name: &str, value: &str) -> Result<
 }
 
 /// Returns a value that is equal for the processes of one running kernel.
-pub(crate) fn read_boot_id() -> Result<String> {
+pub fn read_boot_id() -> Result<String> {
     let path = Path::new("/proc/sys/kernel/random/boot_id");
     Ok(fs::read_to_string(path).context("read", path)?.trim().into())
 }

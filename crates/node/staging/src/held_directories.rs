@@ -12,7 +12,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
 use respare_output_client::protocol::{PathCall, ProgramPath};
-use respare_publisher::directory::remove_file_if_present;
+use respare_publisher::directory::{is_absent, remove_file_if_present};
 use respare_publisher::directory_inodes::{DirectoryVersion, InodeId};
 use respare_publisher::directory_search::{SearchLimits, search_directory};
 use respare_publisher::error::{OutputError, Result};
@@ -74,12 +74,14 @@ impl HeldDirectories {
 }
 
 impl Workspace {
-    /// In a separate output directory, a rename moves only a part of what the program sees.
+    /// Returns whether a rename of the published directory `name` moves all that the program sees there. In a
+    /// separate output directory, it leaves the inputs of that name.
     pub fn is_published_in_place(&self, name: &OutputName) -> bool {
+        let path = self.get_launch_directory().join(name.as_path());
         !name.is_root()
             && self.is_shared_file_system
-            && self.directory.get_published_path(name)
-                == self.get_launch_directory().join(name.as_path())
+            && (self.directory.get_published_path(name) == path
+                || self.launch_directory.is_some() && !name.is_outside() && is_absent(&path))
     }
 
     /// Returns the identity that this job has given to `name`.
@@ -380,7 +382,7 @@ impl Workspace {
             self.held_directories.restored_names.insert(name.clone(), new_name);
         }
         let new_name = self.held_directories.restored_names[&name].as_ref();
-        Ok(new_name.map(|name| self.directory.get_published_path(name)))
+        Ok(new_name.map(|name| self.get_launch_directory().join(name.as_path())))
     }
 
     /// Returns the call that replaces `call` of a repeated initialization, if it opens or enters a directory for

@@ -56,6 +56,7 @@ mod path_suffix;
 mod published_entries;
 mod read_only_directories;
 mod readers;
+mod remote_mappings;
 mod removed_links;
 mod renamed_inputs;
 mod rounds;

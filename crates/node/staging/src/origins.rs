@@ -8,6 +8,7 @@
 //! | `origin` | An [`Origin`]. |
 //! | `discarded` | The published revision when the program last truncated, replaced or removed the file. |
 //! | `checksum` | That of the discarded revision, if the program has removed a small file, or has read it and then discarded it. |
+//! | `locked` | None. Since the last seal, the program has waited for a lock, read the file or found it absent, and rewritten it. |
 //! | `refreshed` | None. The copy has taken over an edit since it was last sealed. |
 //! | `observed` | The epoch of the origin, and the inode with which a call has found it published. |
 //! | `held` | None. A process held the copy open at the last seal. |
@@ -32,6 +33,8 @@ use respare_publisher::revision::{Predecessors, Revision};
 use respare_types::Epoch;
 
 use crate::read_only_directories::remove_working_copy;
+use crate::readers::compare_files;
+use crate::remote_mappings::report_edited_mapping;
 use crate::workspace::{Entry, Layer, Workspace};
 
 const ORIGIN_SUFFIX: &str = "origin";
@@ -42,6 +45,7 @@ const MAX_CHECKSUM_BYTES: u64 = 64 << 10;
 /// Up to this length, a file that the program reads and then rewrites is checked for a lost update.
 const MAX_COUNTER_BYTES: u64 = 4 << 10;
 const MAX_READ_NAME_COUNT: usize = 65_536;
+const LOCKED_SUFFIX: &str = "locked";
 const REFRESHED_SUFFIX: &str = "refreshed";
 const OBSERVED_SUFFIX: &str = "observed";
 const HELD_SUFFIX: &str = "held";
@@ -60,6 +64,8 @@ struct Origin {
     group_id: u32,
     /// Whether there was no entry of any type.
     is_removed: bool,
+    /// Of the last refresh that has overwritten bytes of the copy, or 0; see `remote_mappings`.
+    refresh_id: u64,
     /// `None` if there was no regular file.
     revision: Option<Revision>,
 }
@@ -79,8 +85,14 @@ impl Origin {
     fn format(&self) -> String {
         let revision = self.revision.as_ref().map(Revision::format).unwrap_or_default();
         format!(
-            "{},{},{},{},{},{},{revision}",
-            self.inode, self.is_superseded, self.epoch, self.mode, self.group_id, self.is_removed
+            "{},{},{},{},{},{},{},{revision}",
+            self.inode,
+            self.is_superseded,
+            self.epoch,
+            self.mode,
+            self.group_id,
+            self.is_removed,
+            self.refresh_id
         )
     }
 
@@ -93,6 +105,7 @@ impl Origin {
             mode: fields.next()?.parse().ok()?,
             group_id: fields.next()?.parse().ok()?,
             is_removed: fields.next()?.parse().ok()?,
+            refresh_id: fields.next()?.parse().ok()?,
             revision: Revision::parse(fields.next()?),
         })
     }
@@ -133,6 +146,13 @@ fn refuse_held_file(name: &OutputName) -> OutputError {
     OutputError::Unprotected(format!(
         "another process has changed \"{name}\" while a rank holds it open, and that rank would not \
          see the change; edit a file only while the program has it closed"
+    ))
+}
+
+fn report_concurrent_update(published: &Entry) -> OutputError {
+    OutputError::Outdated(format!(
+        "another process has updated {} too, so the program repeats its update",
+        published.path.display()
     ))
 }
 
@@ -208,15 +228,32 @@ impl Workspace {
         Ok(epoch == Epoch(0) || epoch <= PublishingLock::peek_progress(&self.directory)?)
     }
 
-    /// Records that the program can derive a new version of `name` from the content of `entry`.
-    pub fn record_read(&mut self, name: &OutputName, entry: &Entry) {
-        if entry.metadata.is_file()
-            && entry.metadata.len() <= MAX_COUNTER_BYTES
-            && self.read_names.len() < MAX_READ_NAME_COUNT
+    /// Records that the program can derive a new version of `name` from the content of `entry`, or from its absence.
+    pub fn record_read(&mut self, name: &OutputName, entry: Option<&Entry>) {
+        let max_length = if self.has_awaited_lock { MAX_CHECKSUM_BYTES } else { MAX_COUNTER_BYTES };
+        if entry.map_or(self.has_awaited_lock, |it| {
+            it.metadata.is_file() && it.metadata.len() <= max_length
+        }) && self.read_names.len() < MAX_READ_NAME_COUNT
             && !self.read_names.contains(name)
         {
             self.read_names.insert(name.clone());
         }
+    }
+
+    /// Fails if another process has updated `name`, which the program has read and rewritten after waiting for a lock.
+    /// That process has read the old content too, so only a rollback gives both updates an order.
+    pub fn check_locked_update(&self, name: &OutputName, published: &Entry) -> Result<()> {
+        let length = published.metadata.len();
+        if published.layer == Layer::Published
+            && (1..=MAX_CHECKSUM_BYTES).contains(&length)
+            && self.read_text_marker(name, LOCKED_SUFFIX)?.is_some()
+            && self.find_edit(name)?.is_some()
+            && let Some(checksum) = compute_prefix_checksum(published, length)
+            && self.read_text_marker(name, CHECKSUM_SUFFIX)? != Some(checksum)
+        {
+            return Err(report_concurrent_update(published));
+        }
+        Ok(())
     }
 
     /// Fails if another process has given the `published` file the content of the rewritten working `copy`, and the
@@ -236,10 +273,7 @@ impl Workspace {
             && compute_prefix_checksum(published, length).is_some_and(|it| it != old_checksum)
             && self.has_same_content(name, copy, published)?
         {
-            return Err(OutputError::Outdated(format!(
-                "another process has updated {} too, so the program repeats its update",
-                published.path.display()
-            )));
+            return Err(report_concurrent_update(published));
         }
         Ok(())
     }
@@ -248,6 +282,9 @@ impl Workspace {
     pub fn record_discard(&self, name: &OutputName, event: NameEvent) -> Result<()> {
         if !matches!(event, NameEvent::Rewrite | NameEvent::Replace | NameEvent::Remove) {
             return Ok(());
+        }
+        if event != NameEvent::Remove && self.has_awaited_lock && self.read_names.contains(name) {
+            self.create_marker(&self.get_marker_path(name, LOCKED_SUFFIX), FLAG_VALUE)?;
         }
         let Some(entry) = self.find_published(name)?.filter(|entry| entry.metadata.is_file())
         else {
@@ -284,6 +321,9 @@ impl Workspace {
             base = self.find_published(name)?.map(|entry| Revision::from_metadata(&entry.metadata));
         }
         let discarded = self.take_text_marker(name, DISCARDED_SUFFIX)?;
+        if matches!(kind, ChangeKind::Replace { .. } | ChangeKind::Remove { .. }) {
+            self.take_text_marker(name, LOCKED_SUFFIX)?;
+        }
         let mut origin =
             Origin { epoch, revision: Revision::from_change(kind), ..previous.unwrap_or_default() };
         origin.is_removed = matches!(kind, ChangeKind::Remove { .. });
@@ -418,9 +458,7 @@ impl Workspace {
     /// rollback repeats all loads that can have missed it.
     pub fn check_mapped_copy(&self, name: &OutputName) -> Result<()> {
         match self.find_missed_edit(name)? {
-            Some((_, true)) => Err(OutputError::Outdated(format!(
-                "another process has changed \"{name}\" while the program had it mapped"
-            ))),
+            Some((_, true)) => Err(report_edited_mapping(name)),
             Some((_, false)) => Err(refuse_held_file(name)),
             None => Ok(()),
         }
@@ -514,6 +552,7 @@ impl Workspace {
         }
         let (origin, original) =
             (self.read_origin(name)?.unwrap_or_default(), self.find_lower_file(name)?);
+        self.check_remote_refresh(name, origin.refresh_id)?;
         if self.compare_origin(name, origin, original.as_ref())?.is_none() {
             let may_refresh =
                 entry.zip(original).is_some_and(|(copy, it)| origin.misses_mode(copy, &it));
@@ -661,7 +700,9 @@ impl Workspace {
             let is_read = is_read && !is_original_empty;
             // The program could write what it reads now to a new version, which would lack the edit.
             return match original.filter(|original| is_read && original.layer == Layer::Published) {
-                Some(original) => Err(report_conflict(&original.path)),
+                Some(original) => self
+                    .check_locked_update(name, &original)
+                    .and(Err(report_conflict(&original.path))),
                 None => Ok(false),
             };
         }
@@ -672,6 +713,15 @@ impl Workspace {
         mark_refreshed()?;
         match original {
             Some(original) if is_current || are_both_empty || origin.is_same_file(&original) => {
+                // An append changes no byte that a process has mapped.
+                let is_overwritten =
+                    !is_current && !compare_files(&copy.path, &original.path).unwrap_or(false);
+                let mut refresh_id = origin.refresh_id;
+                if is_overwritten {
+                    refresh_id =
+                        compute_checksum(generate_unique_name("refresh").as_bytes()).max(1);
+                    self.record_checked_refresh(name, refresh_id)?;
+                }
                 let copy = match is_current {
                     true => copy.metadata,
                     false => {
@@ -680,7 +730,9 @@ impl Workspace {
                             .context("copy", &original.path)?
                     }
                 };
-                self.replace_origin(name, &original, &copy)?;
+                let inode = original.metadata.ino();
+                let origin = Origin { inode, refresh_id, ..Origin::from_metadata(&copy) };
+                self.write_text_marker(name, ORIGIN_SUFFIX, &origin.format())?;
             }
             _ if self.has_held_flag(name)? => {
                 return Err(refuse_held_file(name));
@@ -723,6 +775,10 @@ impl Workspace {
         }
     }
 
+    pub fn read_refresh_id(&self, name: &OutputName) -> Result<u64> {
+        Ok(self.read_origin(name)?.unwrap_or_default().refresh_id)
+    }
+
     pub fn read_origin_length(&self, name: &OutputName) -> Result<Option<u64>> {
         Ok(self.read_origin(name)?.and_then(|origin| Some(origin.revision?.length)))
     }
@@ -730,6 +786,7 @@ impl Workspace {
     pub fn remove_origin(&self, name: &OutputName) -> Result<()> {
         self.take_text_marker(name, DISCARDED_SUFFIX)?;
         self.take_text_marker(name, CHECKSUM_SUFFIX)?;
+        self.take_text_marker(name, LOCKED_SUFFIX)?;
         let Some(origin) = self.read_origin(name)? else { return Ok(()) };
         self.take_text_marker(name, OBSERVED_SUFFIX)?;
         if origin.inode != 0 {

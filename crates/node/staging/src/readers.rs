@@ -295,13 +295,15 @@ impl Workspace {
                 && let Some(name) = OutputName::from_path(&file.name)
                 && let Some(copy) = self.find_staged(&name)?
                 && copy.metadata.ino() == mapping.inode
-                && let Err(error) = self.check_mapped_copy(&name)
+            {
+                self.check_local_mapping(&name)?;
+                if let Err(error) = self.check_mapped_copy(&name)
                 // An append changes no byte that the process has mapped.
                 && !self.find_lower(&name)?.is_some_and(|original| {
                     compare_files(&copy.path, &original.path).unwrap_or(false)
-                })
-            {
-                return Err(error);
+                }) {
+                    return Err(error);
+                }
             }
         }
         Ok(())

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use respare_output_client::open_files::parse_path;
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL};
-use respare_output_client::protocol::{Operation, PathCall, Reply};
+use respare_output_client::protocol::{LockCall, Operation, PathCall, Reply};
 use respare_publisher::claim::save_unpublished_log;
 use respare_publisher::directory::OutputDirectory;
 use respare_publisher::error::{IoContext, OutputError, Result, refuse};
@@ -728,6 +728,10 @@ impl Server {
             }
             Operation::FindHeldPath { path, inode } => {
                 Reply::Path(workspace.find_held_path(path, *inode)?)
+            }
+            Operation::Lock { call: LockCall::ReportWait, .. } => {
+                workspace.has_awaited_lock = true;
+                Reply::Done
             }
             Operation::Lock { .. } if !is_current => return Err(refuse(libc::ESTALE)),
             Operation::Lock { descriptor, call: lock_call } => {

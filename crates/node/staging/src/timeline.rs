@@ -245,6 +245,9 @@ impl Timeline {
                 None => self.changed_blocks = None,
             }
         }
+        for (name, _) in usages.iter().filter(|(_, usage)| usage.is_mapped) {
+            self.workspace.check_local_mapping(name)?;
+        }
         self.workspace.add_held_files(clients, &mut usages)?;
         if self.workspace.worker_index == 0 && !self.workspace.initialization.is_repeating {
             self.workspace.check_unstaged_links()?;
@@ -344,6 +347,7 @@ impl Timeline {
             Action::Finish(round) => {
                 self.workspace.release_directory_handles(clients)?;
                 self.workspace.read_names.clear();
+                self.workspace.has_awaited_lock = false;
                 self.has_superseded_predecessors = true;
                 self.changed_blocks = Some(ChangedBlocks::new());
                 if let Round::Seal(epoch) = round {

@@ -119,6 +119,8 @@ pub struct Workspace {
     pub accesses: BTreeMap<OutputName, Access>,
     /// The small published files that local processes have opened for reading since the last seal.
     pub read_names: HashSet<OutputName>,
+    /// Whether one of them has waited for an exclusive lock of a whole file since then.
+    pub has_awaited_lock: bool,
     /// The directories for which this worker has called `record_input_directory`.
     pub recorded_input_directories: BTreeSet<OutputName>,
     pub directory_changes: DirectoryChanges,
@@ -165,6 +167,7 @@ impl Workspace {
             is_shared_file_system,
             accesses: BTreeMap::new(),
             read_names: HashSet::new(),
+            has_awaited_lock: false,
             recorded_input_directories: BTreeSet::new(),
             held_orphans: BTreeSet::new(),
             removed_links: Vec::new(),
