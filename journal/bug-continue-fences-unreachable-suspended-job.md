@@ -1,27 +1,21 @@
-# `--continue` fences a suspended job whose hosts it cannot reach
+# `--continue` fences a suspended job that it cannot reach
 
 ## Found by
 
-The developer of an earlier fix, as its remainder.
+The remainder of an earlier fix; reproduced by a developer.
 
 ## Symptom
 
-On a mount with host-local locks and without Slurm, a job with `--continue` takes the output directory of a suspended job whose
-hosts it cannot reach.
+A job outside Slurm is suspended. A command on a host that sees neither its locks nor its agents takes its directory, and the first job fails when it resumes.
 
 ## Cause
 
-Such a job holds no visible lock, writes nothing and answers nothing.
+Such a job has no heartbeat, no lock and no answer, like a killed one.
 
 ## Fix
 
-Open; no fix is possible. A crashed job, which a chain must continue, gives the same observations.
-
-## Cost
-
-None.
+Open. The command's evidence is equal in both histories, and it must accept the killed job. [Slurm's state](bug-slurm-continue-fences-suspended-job.md) is used where it exists.
 
 ## Test
 
-Case `continue-fences-unreachable-suspended-job`, which is expected to fail. A new lock file and a network namespace stand for the
-other host.
+The case `continue-fences-unreachable-suspended-job`, which is expected to fail.
