@@ -16,12 +16,12 @@ content.
 
 ## Fix
 
-Open.
+The job rolls back; see bug-locked-counter-of-two-writers-ends-job.md. That needs an `open` of the absent name, not only a `stat`.
 
 ## Cost
 
-None.
+See there.
 
 ## Test
 
-Case `equal-update-of-new-locked-counter-is-lost`, which is expected to fail.
+Case `equal-update-of-new-locked-counter-is-lost`.

@@ -6,7 +6,8 @@ The developer of an earlier fix, as its remainder.
 
 ## Symptom
 
-The program and then another process change one file under a lock, within one epoch.
+The program and then another process change one file under a lock, within one epoch. The job ends with status 1, or loses one
+update if both write the same bytes to a file above 4 KiB.
 
 ## Cause
 
@@ -14,13 +15,19 @@ The release of a lock publishes nothing, so the other process changes the old co
 
 ## Fix
 
-Open. A rollback would give a serial order, but would overwrite an edit that was made without the lock, and the agent
-does not learn of a lock on a read-only descriptor.
+A process reports each exclusive lock of a whole file for which it has waited, also through a read-only descriptor. If a worker
+has had such a lock since the last seal, and its program then reads a file of up to 64 KiB or finds it absent, and rewrites or
+replaces it, another process's change of that file rolls the job back (`check_locked_update`). The repeated update reads the other
+one. Without such a lock, two writers stay a conflict.
+
+Left: an update through one `O_RDWR` descriptor, or between the seal and its publication, still ends the job. For equal bytes, see
+`equal-update-during-publication-is-lost`.
 
 ## Cost
 
-None.
+Counted: one request per such lock, one marker per such rewrite, and up to three lookups per sealed file. Each collision costs a
+rollback, also if two jobs fill one small cache under a lock, and counts towards the 4 crashes between two epochs.
 
 ## Test
 
-Case `locked-counter-of-two-writers-ends-job`, which is expected to fail.
+Case `locked-counter-of-two-writers-ends-job`; all three variants fail without the fix.

@@ -116,7 +116,9 @@ impl OutputDirectory {
         if read_marker(&marker)?.is_none() {
             check_operations(&staging, anchor)?;
             self.create_staging_parents(&marker)?;
-            symlink(anchor, &marker).tolerate(ErrorKind::AlreadyExists).context("create", &marker)?;
+            symlink(anchor, &marker)
+                .tolerate(ErrorKind::AlreadyExists)
+                .context("create", &marker)?;
         }
         Ok(staging)
     }

@@ -24,6 +24,7 @@ mod directory_renames;
 mod directory_times;
 mod directory_transfers;
 mod disk_space;
+mod explicit_groups;
 mod file_locks;
 mod hard_links;
 mod held_directories;

@@ -141,8 +141,7 @@ pub(crate) unsafe fn fill_text<const CAPACITY: usize>(
 pub(crate) fn visit_names(path: &CStr, mut visit: impl FnMut(&[u8])) {
     const LENGTH_OFFSET: usize = core::mem::offset_of!(libc::dirent64, d_reclen);
     const NAME_OFFSET: usize = core::mem::offset_of!(libc::dirent64, d_name);
-    let Ok(directory) = OwnedDescriptor::open_path(path, libc::O_RDONLY | libc::O_DIRECTORY)
-    else {
+    let Ok(directory) = OwnedDescriptor::open_path(path, libc::O_RDONLY | libc::O_DIRECTORY) else {
         return;
     };
     let mut block = TextBuffer::<1024>::new();
