@@ -10,12 +10,13 @@ A rank opens one name of the job's hard link and removes it. Its descriptor then
 
 ## Cause
 
-`release_member` (copied_links.rs) gives the remaining name only the working copy of a writer or of the holder.
+`release_member` (copied_links.rs) gave the remaining name only the working copy of a writer or of the holder.
 
 ## Fix
 
-Open.
+It does so for any reader if the remaining name is the job's own output. Cost: that name is published again.
+Left: [inputs](bug-reader-of-removed-input-link-misses-write.md).
 
 ## Test
 
-Case `reader-of-removed-link-misses-write`, which is expected to fail.
+Case `reader-of-removed-link-misses-write`.

@@ -14,8 +14,10 @@ The check of the ancestors and the change are separate calls on the path.
 
 ## Fix
 
-Open.
+The agent opens each entry's directory before the check, and makes the change through that descriptor (`undo_log/parent_handle.rs`). The path still
+passes the link that fences a paused agent. Cost, counted: an `open` and two `stat` calls per entry at a restore.
+Left: [the ranks' part of a restore](bug-restore-writes-through-new-symbolic-link.md), a directory that is absent at the check, and rollbacks in place.
 
 ## Test
 
-Case `restore-follows-new-symbolic-link`, which is expected to fail.
+Case `restore-follows-new-symbolic-link`.

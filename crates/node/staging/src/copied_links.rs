@@ -496,16 +496,21 @@ impl Workspace {
             };
         }
         let is_writable = is_open_for_writing(path, &[self.journal_writer.process_id])?;
-        // A reader of the holder follows the writes to the remaining name.
+        // A reader follows the writes to the remaining name.
         let is_holder = self.is_group_holder(member)?;
-        let is_open = is_writable || is_holder && self.is_entry_open(&member.file.to_entry())?;
-        if !is_open {
+        if !is_writable && !self.is_entry_open(&member.file.to_entry())? {
             return Ok(());
         }
         let mut others = self.list_members(&member.group)?;
         others.retain(|other| other.file.name != *name);
         for other in &others {
-            if layer.is_some() && self.transfer_open_copy(member, other)? {
+            // The transfer would publish an input that the program has only read.
+            let is_output = other.file.layer == Some(Layer::Staged)
+                || self.is_own_output(&other.file.to_entry())?;
+            if layer.is_some()
+                && (is_writable || is_holder || is_output)
+                && self.transfer_open_copy(member, other)?
+            {
                 // Without a holder, the descriptors of the remaining names are those of any two members.
                 return match is_holder {
                     true => self.set_group_holder(&member.group, &other.file),

@@ -11,6 +11,7 @@
 mod displaced_versions;
 mod generation_fence;
 mod in_place;
+mod parent_handle;
 mod reordering;
 
 use std::cmp::Reverse;
@@ -38,6 +39,7 @@ use tempfile::NamedTempFile;
 
 use self::displaced_versions::{DisplacedVersions, Displacement, release_versions};
 use self::in_place::InPlaceUndo;
+use self::parent_handle::ParentHandle;
 use crate::append_log::{ForeignAppends, fence_log, list_logs, remove_logs};
 use crate::cache_entries;
 use crate::inode_history::InodeHistory;
@@ -344,13 +346,17 @@ impl UndoLog {
             if let Some((path, original, content)) = read_entry(&entry_path)? {
                 // `path` was canonical, so it now names another file, which can be the user's, unless a
                 // process has moved its directory and left a link.
+                let parent = ParentHandle::open(&path)?;
                 let is_redirected = has_symbolic_link_ancestor(&path, root)?
-                    && !has_recorded_parent(&entry_path, &path)?;
+                    && !has_recorded_parent(&entry_path, &path)?
+                    || !parent.as_ref().map_or(Ok(true), |it| it.contains_path(&path))?;
+                let held_path = parent.as_ref().map_or(path.clone(), |it| it.get_entry_path(&path));
+                let held_path = link.get_path(&held_path);
                 // In a generation between the two, the rank can have changed another host's file.
                 if !is_redirected
                     && generation.0 + 1 == self.generation.0
                     && path.symlink_metadata().is_ok_and(|entry| entry.is_file())
-                    && (self.remove_own_appends(&entry_path, &path, link)?
+                    && (self.remove_own_appends(&entry_path, &path, &held_path, link)?
                         || cache_entries::is_unchanged_since(&entry_path, self.resumed_epoch)
                         || cache_entries::has_only_foreign_changes(
                             &entry_path,
@@ -373,7 +379,7 @@ impl UndoLog {
                     };
                     let (path, entry_path) = (link.get_path(&path), link.get_path(&entry_path));
                     run_with_writable_parent(&path, || {
-                        restore_original(&entry_path, &path, original, content, keep_version)
+                        restore_original(&entry_path, &held_path, original, content, keep_version)
                     })?;
                 }
                 self.remove_applied_entry(&entry_path, link)?;
@@ -397,11 +403,12 @@ impl UndoLog {
         &self,
         entry_path: &Path,
         path: &Path,
+        linked_path: &Path,
         link: &RootLink,
     ) -> io::Result<bool> {
-        let (epoch, linked_path) = (self.resumed_epoch, link.get_path(path));
+        let epoch = self.resumed_epoch;
         let Some(new_entry_path) = self.find_entry_path(path) else { return Ok(false) };
-        let Ok(mut file) = File::open(&linked_path) else { return Ok(false) };
+        let Ok(mut file) = File::open(linked_path) else { return Ok(false) };
         if file.metadata()?.nlink() > 1 || !cache_entries::has_only_logged_writes(entry_path, epoch)
         {
             return Ok(false);
@@ -420,7 +427,7 @@ impl UndoLog {
         // The other process can have appended during the copy.
         let foreign = ForeignAppends::find(&file, &logs, Some(foreign.start)).unwrap_or(foreign);
         nfs::write_and_close(copy.as_file().try_clone()?, &foreign.bytes)?;
-        copy.persist(&linked_path)?;
+        copy.persist(linked_path)?;
         // The image lacks these bytes at another rollback to this epoch too.
         let new_entry_path = link.get_path(&new_entry_path);
         write_entry(&new_entry_path, path, true)?;

@@ -1,0 +1,22 @@
+# A rank's restore writes through a new symbolic link
+
+## Found by
+
+The developer of [the parent bug's fix](bug-restore-follows-new-symbolic-link.md), as its remainder.
+
+## Symptom
+
+Another process replaces a temporary directory with a link while a rank restores its scratch files. The rank overwrites an input through it.
+
+## Cause
+
+`restore_entries` (kernel-state) checks the ancestors before `create_named` uses the path.
+
+## Fix
+
+Open; nothing was built for the ranks. The agent's method does not carry over, since the preloaded library expands `/proc/self/fd/N` to a name. About a dozen
+calls of every restore with scratch files would need their `*at` forms.
+
+## Test
+
+Case `restore-writes-through-new-symbolic-link`, which is expected to fail. It needs fanotify's permission events.
