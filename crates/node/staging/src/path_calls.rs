@@ -494,6 +494,13 @@ impl Workspace {
             }
         };
         if target_exists && !may_replace {
+            if let Location::Unstaged(path, _) = source
+                && !path.starts_with("/proc")
+            {
+                path_status::find_entry(path)
+                    .context("inspect", path)?
+                    .ok_or(refuse(libc::ENOENT))?;
+            }
             return Err(refuse(libc::EEXIST));
         } else if crosses_mounts {
             return Err(refuse(libc::EXDEV));
