@@ -1,6 +1,6 @@
 //! Follows the program's descriptors from their opening to their closing, and moves them to other files.
 
-mod stdin;
+pub(crate) mod stdin;
 
 use core::ffi::{CStr, c_int};
 
@@ -88,6 +88,7 @@ pub(crate) fn move_locked_listing(descriptor: c_int, path: &CStr, staged_id: Fil
 /// Call it after an open of `path` or of the path in `message` has returned `descriptor`, which can be -1.
 pub(crate) fn track_open(descriptor: c_int, message: &Message, path: &CStr) {
     identity::keep_identity(descriptor, message.get_payload().map(|_| message.identity.id));
+    stdin::forget_stream(descriptor);
     if !stdin::share_position(descriptor, path) && message.is_input && descriptor >= 0 {
         // If this fails, the agent still notices a change at the next cut.
         let _ =
@@ -100,6 +101,7 @@ pub(crate) fn track_duplicate(descriptor: c_int, duplicate: c_int) -> c_int {
     // After vfork, this changes the state of the parent's descriptor, which may need the watch.
     reads::watch_reads(duplicate, true);
     stdin::note_duplicate(descriptor);
+    stdin::forget_stream(duplicate);
     appends::record_duplicate(duplicate);
     identity::copy_identity(descriptor, duplicate);
     duplicate
@@ -158,6 +160,7 @@ pub(crate) fn close_file(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_
         }
         result
     }
+    stdin::forget_stream(descriptor);
     let close = || {
         appends::record_close(descriptor);
         close()
@@ -166,31 +169,8 @@ pub(crate) fn close_file(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_
 }
 
 /// Calls `visit` for each open descriptor. It allocates nothing, so it can run after `vfork`.
-#[inline(never)]
 pub(crate) fn visit_descriptors(mut visit: impl FnMut(c_int)) {
-    const LENGTH_OFFSET: usize = core::mem::offset_of!(libc::dirent64, d_reclen);
-    const NAME_OFFSET: usize = core::mem::offset_of!(libc::dirent64, d_name);
-    let Ok(directory) = OwnedDescriptor::open_path(c"/proc/self/fd", O_RDONLY | libc::O_DIRECTORY)
-    else {
-        return;
-    };
-    let mut block = respare_interpose::TextBuffer::<1024>::new();
-    // SAFETY: the call writes at most `capacity` bytes.
-    let read_entries = |bytes: *mut u8, capacity| unsafe {
-        // The kernel does not write the padding of the entries.
-        bytes.write_bytes(0, capacity);
-        call_unstaged!(libc::SYS_getdents64, directory.get_number(), bytes, capacity)
-    };
-    // SAFETY: `read_entries` initializes all bytes.
-    while unsafe { kernel::fill_text(&mut block, read_entries) }.is_ok() && !block.is_empty() {
-        let mut entries = &block[..];
-        while let Some(&[low, high]) = entries.get(LENGTH_OFFSET..LENGTH_OFFSET + 2) {
-            if entries[NAME_OFFSET] != b'.' {
-                visit(parse_number(&entries[NAME_OFFSET..], 10).0 as c_int);
-            }
-            entries = &entries[u16::from_ne_bytes([low, high]).into()..];
-        }
-    }
+    kernel::visit_names(c"/proc/self/fd", |name| visit(parse_number(name, 10).0 as c_int));
 }
 
 /// Call it when the process ends.
