@@ -15,7 +15,11 @@ With images, 5 ranks of MPICH 5 on one node and `MPIR_CVAR_ALLREDUCE_COMPOSITION
 
 ## Fix
 
-Open. Each variable and each tuning file would need its own model of the counters.
+With that value, an `MPI_Allreduce` on one node is counted as on several: as a reduction and a broadcast. The values 2 to 4,
+`MPIR_CVAR_ALLREDUCE_INTRA_ALGORITHM=smp` and `MPIR_CVAR_DEVICE_COLLECTIVES=none` gave the bits of `mpiexec` for the case's
+program. It costs nothing.
+
+Left: [other selections](bug-broadcast-variable-changes-first-sums.md).
 
 ## Test
 

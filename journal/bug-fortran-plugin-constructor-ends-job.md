@@ -14,7 +14,9 @@ The constructor runs before any `dlsym` or conversion of a handle, which search 
 
 ## Fix
 
-Open. Loading the Fortran library in every `MPI_Init` would avoid it.
+Open. `MPI_Op_create` now searches too, so the job stops at once with the binding's name and the remedy, instead of crashing five
+times. Loading the Fortran library in every `MPI_Init` would avoid the stop, but could choose another compiler's build than the
+plugin's own search path does.
 
 ## Test
 

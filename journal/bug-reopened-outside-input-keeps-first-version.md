@@ -23,7 +23,8 @@ back.
 If the path still leads to the first inode, and a process holds the copy, the agent overwrites the copy at the end of the repeated initialization,
 and at each later seal after another edit (`initialization/outside_copies.rs`). A large input gets a copy of its own for that, since the record's copy serves later restores.
 
-Left: a file above 1 MiB that the job itself has changed too.
+A file above 1 MiB that the job itself has changed too gets no such copy. Six variants with such a file gave no wrong result: a step's append with a reader or with
+`7<>`, the wrapper's `touch` or append, and a step's `chmod` or open for writing. Each showed the current content, or stopped with the reader's name.
 
 ## Cost
 

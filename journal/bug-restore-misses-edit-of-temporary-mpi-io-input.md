@@ -14,8 +14,10 @@ After a restore the program reads the new version of a replaced input, with stat
 
 ## Fix
 
-Open; nothing was built. A whole hash would make every rank read all of a large input at each `MPI_File_open`, and the time cannot decide, since each host's copy has its own.
+A file of up to 16 MiB is hashed whole. Cost: each rank reads such a file at each `MPI_File_open`; not measured.
+
+Left: [larger files](bug-restore-misses-edit-of-large-temporary-mpi-io-input.md).
 
 ## Test
 
-Case `restore-misses-edit-of-temporary-mpi-io-input`, which is expected to fail.
+Case `restore-misses-edit-of-temporary-mpi-io-input`.

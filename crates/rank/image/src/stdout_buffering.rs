@@ -1,7 +1,7 @@
 //! Gives the application's `stdout` the buffering that it has under `mpiexec`. That decides the order
 //! of the lines in a file which stderr shares.
 
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::io;
 use std::mem::MaybeUninit;
 use std::ptr::null_mut;
@@ -9,7 +9,7 @@ use std::ptr::null_mut;
 use respare_image_abi::patch_function_entries;
 use respare_image_abi::system_call::invoke;
 use respare_output_client::symbols::find_function;
-use respare_rank_ipc::environment::STDOUT_INODE;
+use respare_rank_ipc::environment::{PMI_SERVER, STDOUT_INODE};
 
 unsafe extern "C" {
     static mut stdout: *mut libc::FILE;
@@ -66,6 +66,32 @@ fn buffer_python_lines() -> Option<()> {
             find_function::<extern "C" fn(*const c_char) -> c_int>(c"PyRun_SimpleString")?;
         (run_statement(STATEMENT.as_ptr()) == 0).then_some(())
     }
+}
+
+/// It does not use `dlopen`, which would run the constructor of that library early.
+fn has_mpich_library() -> bool {
+    unsafe extern "C" fn is_mpich(
+        object: *mut libc::dl_phdr_info,
+        _: usize,
+        _: *mut c_void,
+    ) -> c_int {
+        const PREFIXES: [&[u8]; 3] = [b"libmpich.so", b"libmpi.so.12", b"libmpi.so.0"];
+        // SAFETY: the loader passes a valid record.
+        let path = unsafe { CStr::from_ptr((*object).dlpi_name) }.to_bytes();
+        let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+        PREFIXES.iter().any(|prefix| name.starts_with(prefix)).into()
+    }
+    // SAFETY: the callback uses no data.
+    unsafe { libc::dl_iterate_phdr(Some(is_mpich), null_mut()) != 0 }
+}
+
+/// Returns the value that the `mpiexec` of the MPICH family gives the unset variable `name`. The agent cannot
+/// set it, since a wrapper script hides the library, and Open MPI's `mpiexec` leaves gfortran's units buffered.
+pub(crate) fn find_hydra_default(name: &CStr) -> Option<&'static CStr> {
+    let is_set = name == c"GFORTRAN_UNBUFFERED_PRECONNECTED"
+        && std::env::var_os(PMI_SERVER).is_some()
+        && has_mpich_library();
+    is_set.then_some(c"y")
 }
 
 /// Call it in `MPI_Init` of `mpi_library`, which the application has loaded.

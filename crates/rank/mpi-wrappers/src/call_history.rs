@@ -46,6 +46,8 @@ pub(crate) struct CallHistory {
     node_ids: Vec<i32>,
     /// The number of calls that do not use shared memory.
     early_call_count: u32,
+    /// Whether `MPI_Allreduce` is a reduction and a broadcast within each node, also if there is only one.
+    is_allreduce_composed: bool,
 }
 
 /// Returns the threshold of a plain run. A wrapper's or the program's value replaces the pinned one.
@@ -92,6 +94,8 @@ pub(crate) fn connect_history(state: &mut State) {
     history.threshold_handle = find_threshold_handle().unwrap_or(0);
     if history.threshold_handle != 0 && history.node_ids.is_empty() {
         history.early_call_count = read_user_threshold().max(1) as u32 - 1;
+        history.is_allreduce_composed =
+            std::env::var("MPIR_CVAR_ALLREDUCE_COMPOSITION").is_ok_and(|value| value.trim() == "1");
         history.node_ids = gather_node_ids(control.communicator, control.rank, control.rank_count);
     }
 }
@@ -99,7 +103,9 @@ pub(crate) fn connect_history(state: &mut State) {
 impl CallHistory {
     /// Returns the counters of a new communicator whose local group is `members`.
     pub fn create_counters(&self, members: &[i32]) -> Counters {
-        let is_on_one_node = self.threshold_handle != 0 && self.list_nodes(members).len() == 1;
+        let is_on_one_node = self.threshold_handle != 0
+            && !self.is_allreduce_composed
+            && self.list_nodes(members).len() == 1;
         Counters { is_on_one_node, ..Counters::default() }
     }
 

@@ -92,6 +92,10 @@ pub fn create_operation(
 
 pub fn create(call: Call) -> Outcome {
     let [function, is_commutative, result] = call.get_arguments();
+    // Open MPI's own Fortran binding would write to the result as an object. The search refuses that caller.
+    if crate::abi::is_open_mpi() {
+        crate::fortran::find_fortran_library();
+    }
     create_operation(
         call.function,
         function.get_word(),

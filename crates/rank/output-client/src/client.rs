@@ -50,13 +50,16 @@ pub struct OutputClient {
     call_count: u64,
     /// Whether the rank holds open files that must not change until the agent has sealed them.
     must_wait: bool,
+    pub(crate) is_child_of_agent: bool,
 }
 
 impl OutputClient {
     /// Connects to the agent that started this process.
     pub fn connect() -> io::Result<Self> {
         let agent = Agent::from_environment()?;
-        let (_, descriptors) = receive_reply(&agent.send(Operation::Attach)?)?;
+        let socket = agent.send(Operation::Attach)?;
+        let (_, descriptors) = receive_reply(&socket)?;
+        let agent_id = rustix::net::sockopt::socket_peercred(&socket).ok().map(|it| it.pid);
         let [page, pipe] = <[OwnedFd; 2]>::try_from(descriptors)
             .map_err(|_| io::Error::other("the agent's output service sent no descriptors"))?;
         Ok(Self {
@@ -68,6 +71,7 @@ impl OutputClient {
             step_label: INITIALIZATION_LABEL,
             call_count: 0,
             must_wait: false,
+            is_child_of_agent: agent_id == rustix::process::getppid(),
         })
     }
 

@@ -1,3 +1,4 @@
+import os
 import struct
 
 from compile_and_compare import (
@@ -13,10 +14,11 @@ from compile_and_compare import (
 )
 
 path = create_directory("temporary") / "forcing.bin"
+input_bytes = int(os.environ.get("INPUT_MEBIBYTES", 4)) << 20
 
 
 def deliver_input(value, first_value):
-    path.with_suffix(".new").write_bytes(struct.pack("i8188xi", first_value, value).ljust(4 << 20, b"\0"))
+    path.with_suffix(".new").write_bytes(struct.pack("i8188xi", first_value, value).ljust(input_bytes, b"\0"))
     path.with_suffix(".new").rename(path)
 
 

@@ -15,6 +15,7 @@ use super::identity::find_process_id_variable;
 use crate::environment::{
     find_substitute, find_substitute_value, has_substitutions, split_variable,
 };
+use crate::stdout_buffering::find_hydra_default;
 
 /// The index of the environment among the arguments of `execveat`.
 const ENVIRONMENT_INDEX: usize = 3;
@@ -108,7 +109,10 @@ unsafe fn call_with_substitutes(arguments: &[usize; 6], call: SystemCall) -> c_l
 
 /// `value` is the result of `getenv` for `name`.
 unsafe fn substitute_value(name: *const c_char, value: *const c_char) -> *const c_char {
-    if value.is_null() || !has_substitutions() {
+    if value.is_null() {
+        // SAFETY: `name` is a string.
+        return find_hydra_default(unsafe { CStr::from_ptr(name) }).map_or(value, CStr::as_ptr);
+    } else if !has_substitutions() {
         return value;
     }
     // SAFETY: both are strings.

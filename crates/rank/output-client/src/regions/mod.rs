@@ -132,12 +132,19 @@ impl RegionsOutput {
         self.client.wait_for_round(None, self.progress_hook).map(drop)
     }
 
+    /// No cut suspends the wrapper of a static program, or reports it to the agent.
+    fn has_running_wrapper(&self) -> bool {
+        // SAFETY: the call only reads the auxiliary vector.
+        let is_static = unsafe { libc::getauxval(libc::AT_BASE) } == 0;
+        self.client.has_running_wrapper() || is_static && !self.client.is_child_of_agent
+    }
+
     /// Discards stdout and a redirected stderr until [`Self::finish_restart_files`]. What a program
     /// prints while it writes restart files depends on where the epochs fall.
     pub fn discard_stdout(&mut self) -> io::Result<()> {
         self.flusher.flush_stdout()?;
         // The pipe does not tell a wrapper's bytes from the writer's, so those must not enter it.
-        let has_running_wrapper = self.client.has_running_wrapper();
+        let has_running_wrapper = self.has_running_wrapper();
         self.suspended_duplicates = has_running_wrapper
             .then(|| SuspendedDuplicates::suspend_descriptors(self.client.get_descriptor()))
             .transpose()?;
@@ -170,7 +177,7 @@ impl RegionsOutput {
             .take()
             .map(SuspendedDuplicates::resume_descriptors)
             .transpose()?;
-        if self.client.has_running_wrapper() {
+        if self.has_running_wrapper() {
             self.client.keep_stdout();
         }
         self.client.resume_stdout()?;

@@ -9,6 +9,8 @@ use super::{read_status, read_version};
 use crate::function::call_lower_symbol;
 
 const BLOCK_BYTES: usize = 4096;
+/// Each rank reads this much of a file at most, at each `MPI_File_open`.
+const MAX_WHOLE_BYTES: usize = 16 << 20;
 /// A larger file is sampled at this many evenly spaced offsets.
 const BLOCK_COUNT: usize = 64;
 
@@ -32,7 +34,10 @@ fn compute_hash(path: &CStr, length: usize) -> Option<u64> {
     let descriptor =
         unsafe { call_lower_symbol(c"open", [path.as_ptr() as usize, flags, 0, 0]) }? as i32;
     let descriptor = usize::try_from(descriptor).ok()?;
-    let (mut hasher, mut block) = (DefaultHasher::new(), vec![0_u8; BLOCK_BYTES.min(length)]);
+    // Blocks of this size leave no gap.
+    let whole_bytes = if length <= MAX_WHOLE_BYTES { length.div_ceil(BLOCK_COUNT) } else { 0 };
+    let block_bytes = BLOCK_BYTES.max(whole_bytes).min(length);
+    let (mut hasher, mut block) = (DefaultHasher::new(), vec![0_u8; block_bytes]);
     let last_offset = length - block.len();
     let is_complete = (0..BLOCK_COUNT).all(|index| {
         let offset = last_offset * index / (BLOCK_COUNT - 1);

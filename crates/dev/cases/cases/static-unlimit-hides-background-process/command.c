@@ -1,0 +1,14 @@
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+int main(void) {
+    struct rlimit limit;
+    if (getrlimit(RLIMIT_LOCKS, &limit)) return 1;
+    limit.rlim_cur = limit.rlim_max;
+    if (!getenv("CONTROL") && setrlimit(RLIMIT_LOCKS, &limit)) return 1;
+    fputs("started\n", stderr);
+    while (access(getenv("GATE_FILE_100"), F_OK) == 0) usleep(100000);
+    return 0;
+}
