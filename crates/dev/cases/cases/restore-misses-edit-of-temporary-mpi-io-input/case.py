@@ -14,7 +14,7 @@ from compile_and_compare import (
 )
 
 path = create_directory("temporary") / "forcing.bin"
-input_bytes = int(os.environ.get("INPUT_MEBIBYTES", 4)) << 20
+input_bytes = int(os.environ.get("INPUT_MEBIBYTES", "4")) << 20
 
 
 def deliver_input(value, first_value):
