@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicI32, AtomicU32, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use libc::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU};
@@ -125,41 +125,55 @@ fn is_ignored(number: i32) -> bool {
     }
 }
 
+/// A stream that does not merge real-time signals, which the kernel queues.
+struct CountedStream {
+    number: i32,
+    stream: Signal,
+    /// The real-time signals that `poll_signal` has yet to report.
+    pending_count: Option<Arc<AtomicU32>>,
+}
+
+impl CountedStream {
+    fn new(number: i32) -> io::Result<Self> {
+        let pending_count = (number >= libc::SIGRTMIN()).then(Arc::<AtomicU32>::default);
+        // This handler must precede that of the stream.
+        if let Some(count) = pending_count.clone() {
+            let increment_count = move || _ = count.fetch_add(1, Ordering::SeqCst);
+            // SAFETY: the handler only changes an atomic.
+            unsafe { signal_hook_registry::register(number, increment_count) }?;
+        }
+        Ok(Self { number, stream: signal(SignalKind::from_raw(number))?, pending_count })
+    }
+
+    /// Returns whether it has taken a signal.
+    fn poll_signal(&mut self, context: &mut Context) -> bool {
+        let Some(count) = &self.pending_count else {
+            return self.stream.poll_recv(context).is_ready();
+        };
+        while let Poll::Ready(Some(())) = self.stream.poll_recv(context) {}
+        count.fetch_update(Ordering::SeqCst, Ordering::SeqCst, |count| count.checked_sub(1)).is_ok()
+    }
+}
+
 /// Receives signals in successive runtimes. One that arrives between two of them stays pending.
-pub(crate) struct SignalReceiver(Vec<(i32, Signal)>);
+pub(crate) struct SignalReceiver(Vec<CountedStream>);
 
 impl SignalReceiver {
     /// Call it within a runtime.
     pub fn new(numbers: impl IntoIterator<Item = i32>) -> io::Result<Self> {
-        let streams = BTreeSet::from_iter(numbers)
-            .into_iter()
-            .map(|number| Ok((number, signal(SignalKind::from_raw(number))?)));
+        let streams = BTreeSet::from_iter(numbers).into_iter().map(CountedStream::new);
         streams.collect::<io::Result<_>>().map(Self)
     }
 
     /// It can be cancelled.
     pub async fn receive_signal(&mut self) -> i32 {
         std::future::poll_fn(|context| {
-            let ready = self.0.iter_mut().find_map(|(number, stream)| {
-                stream.poll_recv(context).is_ready().then_some(*number)
-            });
+            let ready =
+                self.0.iter_mut().find_map(|it| it.poll_signal(context).then_some(it.number));
             ready.map_or(Poll::Pending, Poll::Ready)
         })
         .await
     }
-}
-
-/// Returns a counter that each signal `number` increments.
-fn count_signals(number: i32) -> io::Result<Arc<AtomicU32>> {
-    let count = Arc::new(AtomicU32::new(0));
-    let handler_count = count.clone();
-    // SAFETY: the handler only changes an atomic.
-    unsafe {
-        signal_hook_registry::register(number, move || {
-            _ = handler_count.fetch_add(1, Ordering::SeqCst)
-        })
-    }?;
-    Ok(count)
 }
 
 /// Calls `on_signal` from the current runtime with each of `numbers` that the process receives.
@@ -168,14 +182,10 @@ pub fn watch_signals(
     on_signal: impl Fn(i32) + Clone + Send + 'static,
 ) -> io::Result<()> {
     for number in BTreeSet::from_iter(numbers) {
-        // The kernel queues real-time signals, which a stream merges. This handler must precede the stream's.
-        let pending_count =
-            (number >= libc::SIGRTMIN()).then(|| count_signals(number)).transpose()?;
-        let (mut signals, on_signal) = (signal(SignalKind::from_raw(number))?, on_signal.clone());
+        let (mut receiver, on_signal) = (SignalReceiver::new([number])?, on_signal.clone());
         tokio::spawn(async move {
-            while signals.recv().await.is_some() {
-                let count = pending_count.as_ref().map_or(1, |it| it.swap(0, Ordering::SeqCst));
-                (0..count).for_each(|_| on_signal(number));
+            loop {
+                on_signal(receiver.receive_signal().await);
             }
         });
     }

@@ -6,6 +6,7 @@
 
 use std::fs::File;
 use std::io::{self, PipeWriter, Write};
+use std::iter::repeat_n;
 use std::process::Command;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
@@ -17,6 +18,7 @@ use respare_types::ranks::RankFailureKind;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 
 use crate::generation::Worker;
+use crate::queued_signals::list_queued_signals;
 use crate::signals::{contains_signal, get_handled_mask, read_status};
 use crate::spawn::ChildCommand;
 use crate::termination_sender::detect_merged_termination;
@@ -85,16 +87,28 @@ impl SignalProbe {
         (!status.state.starts_with('Z')).then_some(status.shdpnd)
     }
 
-    /// Returns the mask of the signals that have arrived since the previous call.
-    fn take_signals(&mut self) -> io::Result<u64> {
+    /// Returns how many copies of the real-time signal `number` are pending, or `None` if ptrace is denied.
+    fn count_queued_copies(&self, number: i32) -> Option<usize> {
+        Some(list_queued_signals(self.pid).ok()?.iter().filter(|&&it| it == number).count())
+    }
+
+    /// Returns the number of each signal that has arrived since the previous call.
+    fn take_signals(&mut self) -> io::Result<Vec<i32>> {
         let first_mask = self.read_pending_mask();
         if first_mask == Some(0) {
-            return Ok(0);
+            return Ok(Vec::new());
         }
         // No other process can clear a pending signal. The next call reports one that both have.
         let previous = std::mem::replace(self, Self::start()?);
         let last_mask = previous.read_pending_mask().unwrap_or(0);
-        Ok(first_mask.unwrap_or(0) | last_mask & !self.read_pending_mask().unwrap_or(0))
+        let mask = first_mask.unwrap_or(0) | last_mask & !self.read_pending_mask().unwrap_or(0);
+        let count_copies = |number| {
+            (number >= FIRST_REAL_TIME_SIGNAL).then_some(())?;
+            let count = previous.count_queued_copies(number)?;
+            Some(count.saturating_sub(self.count_queued_copies(number)?).max(1))
+        };
+        let numbers = FORWARDED_SIGNALS.into_iter().filter(|&number| contains_signal(mask, number));
+        Ok(numbers.flat_map(|number| repeat_n(number, count_copies(number).unwrap_or(1))).collect())
     }
 }
 
@@ -120,17 +134,16 @@ impl Worker {
     /// Counts the signals since the previous call as received by the present processes. Call it
     /// before a process is launched or has resumed, and before and after the snapshots.
     pub(crate) fn count_direct_signals(&mut self) {
-        let mask = match &mut self.signal_probe {
+        let numbers = match &mut self.signal_probe {
             Some(probe) => probe.take_signals(),
-            None => self.start_signal_probes().map(|()| 0),
+            None => self.start_signal_probes().map(|()| Vec::new()),
         };
         self.shutdown_probe.iter().for_each(detect_merged_termination);
-        let mask = mask.unwrap_or_else(|error| {
+        let numbers = numbers.unwrap_or_else(|error| {
             self.context.emit_node_fault(format!("cannot watch for the ranks' signals: {error}"));
-            0
+            Vec::new()
         });
-        for number in FORWARDED_SIGNALS.into_iter().filter(|&number| contains_signal(mask, number))
-        {
+        for number in numbers {
             if number == SIGTERM {
                 self.context.has_direct_termination.store(true, Ordering::Relaxed);
                 self.signals.has_direct_termination = true;

@@ -27,6 +27,7 @@ mod lease;
 mod output;
 mod pause;
 mod program_end;
+mod queued_signals;
 mod rank;
 mod refusal;
 mod remaining_processes;

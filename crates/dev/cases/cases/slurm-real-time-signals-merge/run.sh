@@ -15,15 +15,16 @@ wait_until 30 grep -qs '^19 ' history.txt || exit 2
 mapfile -t receiver_pids < <(pgrep -f '^[^ ]*respare (slurm-signal-task|agent)')
 [ -n "${CONTROL:-}" ] || kill -STOP "${receiver_pids[@]}"
 for count in {1..16}; do
-    # On several nodes, this is a site whose Slurm signals only the tasks, and not their children.
-    if [ "$node_count" = 1 ]; then scancel --signal=34 "$job"; else kill -34 "${receiver_pids[@]}"; fi
+    # kill stands for a site whose Slurm signals only the tasks, and not their children.
+    if [ -z "${SIGNALS_ONLY_TASKS:-}" ]; then scancel --signal=34 "$job"; else kill -34 "${receiver_pids[@]}"; fi
     [ -z "${CONTROL:-}" ] || wait_until 30 has_events events.jsonl signal_forwarded "$count" || exit 2
 done
 kill -CONT "${receiver_pids[@]}"
 wait_until 30 has_events events.jsonl signal_forwarded 1 || exit 2
-[ "$node_count" != 1 ] || wait_until 30 has_events events.jsonl signal_forwarded 16 || true
+wait_until 30 has_events events.jsonl signal_forwarded 16 || true
 wait_until 30 has_events events.jsonl epoch_saved $(($(grep -c epoch_saved events.jsonl) + 25)) || exit 2
 open_gates
 wait_until 45 has_job_ended "$job" || exit 2
 grep 'wrote the restart' "slurm-$job.out" || exit 2
-grep -q 'after 16 signals' "slurm-$job.out" || { echo "WRONG: the rank has not had 16 signals"; exit 1; }
+echo "the job has logged $(grep -c signal_forwarded events.jsonl) of 16 signals"
+grep -q 'after 16 signals' "slurm-$job.out" && has_events events.jsonl signal_forwarded 16
