@@ -16,8 +16,7 @@ Agents and the signal step handled only the nine `FORWARDED_SIGNALS`.
 
 That list also has 34 to 64, SIGPWR and SIGVTALRM. The runtime in a rank uses only signal 33.
 
-Left: SIGPROF, SIGIO, SIGWINCH and the signals of faults are not forwarded. The kernel queues real-time signals, but an agent can
-merge two that arrive together.
+Left: SIGPROF, SIGIO, SIGWINCH and the signals of faults are not forwarded.
 
 ## Cost
 

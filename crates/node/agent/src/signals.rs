@@ -185,7 +185,8 @@ pub fn watch_signals(
         let (mut receiver, on_signal) = (SignalReceiver::new([number])?, on_signal.clone());
         tokio::spawn(async move {
             loop {
-                on_signal(receiver.receive_signal().await);
+                let number = receiver.receive_signal().await;
+                on_signal(number);
             }
         });
     }
