@@ -38,6 +38,9 @@ use crate::spares::SpareCommands;
 
 pub const RELEASE_SUBCOMMAND: &str = "release-allocation";
 const OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long the watcher of a lost batch host repeats the commands that fail while `slurmctld` is down.
+const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(30 * 60);
+const CONTROLLER_RETRY_DELAY: Duration = Duration::from_secs(5);
 const STDOUT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const STDOUT_NOTICE_DELAY: Duration = Duration::from_secs(1);
 
@@ -53,12 +56,26 @@ pub struct ReleaseArguments {
     events: Option<PathBuf>,
     #[arg(long)]
     on_finish: Option<OsString>,
+    /// The agent had a launcher, so Slurm's commands work in this allocation while the controller does.
+    #[arg(long)]
+    had_launcher: bool,
 }
 
 pub fn release_allocation(arguments: ReleaseArguments) -> ExitCode {
     let (directory, job) = (&arguments.output_directory, JobId(arguments.job));
     let finish_job = || warn_on_error(finish_lost_job(&arguments));
-    warn_on_error(orphans::watch_batch_host(directory, job, print_diagnostic, finish_job));
+    let mut failed_at = None;
+    while let Err(error) = orphans::watch_batch_host(directory, job, print_diagnostic, finish_job) {
+        // A command that cannot be started has an `io::Error`.
+        if !arguments.had_launcher
+            || error.is::<std::io::Error>()
+            || failed_at.get_or_insert_with(Instant::now).elapsed() >= CONTROLLER_TIMEOUT
+        {
+            warn_on_error(Err(error));
+            break;
+        }
+        std::thread::sleep(CONTROLLER_RETRY_DELAY);
+    }
     arguments.exit_status.into()
 }
 
@@ -219,6 +236,7 @@ fn become_watcher(
         for (name, value) in options {
             command.args(value.map(|value| OsString::from_iter([name.into(), value])));
         }
+        command.args(arguments.launcher_port.map(|_| "--had-launcher"));
         command.args(["--", &job.0.to_string(), &exit_status.to_string()]);
         Err(command.arg(&arguments.job.output_directory).exec())
     });
