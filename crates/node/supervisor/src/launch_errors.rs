@@ -6,12 +6,15 @@ use respare_publisher::error::{is_file_system_refused, is_outage_error};
 use respare_types::ranks::{RankFailure, RankFailureKind};
 
 use crate::generation::Worker;
+use crate::spawn::ExecError;
 
 impl Worker {
     /// After an outage of the file system, the next generation tries again.
     pub(crate) fn report_launch_error(&mut self, error: &io::Error) {
         let description = format!("cannot start a rank: {error}");
-        // Most errors have lost their number.
+        let exec_error = error.get_ref().and_then(|payload| payload.downcast_ref::<ExecError>());
+        let error = exec_error.map_or(error, |exec_error| &exec_error.cause);
+        // Most other errors have lost their number.
         let directory = &self.context.config.output_directory;
         let probe = rustix::fs::statfs(directory);
         if is_outage_error(error)

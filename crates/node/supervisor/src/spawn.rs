@@ -55,6 +55,21 @@ pub struct ChildCommand {
     pub refusal: Option<crate::refusal::RefusalCheck>,
 }
 
+/// The payload of the `io::Error` of a child that has not executed its program.
+#[derive(Debug)]
+pub(crate) struct ExecError {
+    description: String,
+    pub cause: io::Error,
+}
+
+impl std::fmt::Display for ExecError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{}: {}", self.description, self.cause)
+    }
+}
+
+impl std::error::Error for ExecError {}
+
 /// What the child reads and writes in the agent's memory.
 struct ChildState<'a> {
     description: &'a ChildCommand,
@@ -183,10 +198,8 @@ impl ChildCommand {
             let _ = process::waitpid(Some(pid), WaitOptions::empty());
             let program = self.command.get_program();
             let location = directory.map(|path| format!(" in {path:?}")).unwrap_or_default();
-            return Err(io::Error::new(
-                error.kind(),
-                format!("cannot execute {program:?}{location}: {error}"),
-            ));
+            let description = format!("cannot execute {program:?}{location}");
+            return Err(io::Error::new(error.kind(), ExecError { description, cause: error }));
         }
         Ok(Child { pid, exits })
     }
