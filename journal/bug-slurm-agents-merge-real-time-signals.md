@@ -1,4 +1,4 @@
-# Agents merge real-time signals
+# Agents merged real-time signals
 
 ## Found by
 
@@ -6,7 +6,7 @@ The remainder of an earlier fix; reproduced by a developer.
 
 ## Symptom
 
-If every agent gets several real-time signals before it runs again, the job's log has fewer. The ranks miss the others unless Slurm signals them too.
+Every agent got 16 real-time signals before it ran again, and the job's log had one. The ranks missed the others unless Slurm signalled them too.
 
 ## Cause
 
@@ -14,9 +14,11 @@ As [in a one-node job](bug-slurm-real-time-signals-merge.md), in `SignalReceiver
 
 ## Fix
 
-Open, and not attempted. By reading, a counter there alone would be worse where Slurm signals the ranks too: `signal-probe` shows one bit for all pending copies, so the
-ranks would get the others twice. That probe has to count first.
+All receivers count real-time signals in the handler. `/proc` shows one bit for all pending copies in `signal-probe`, so ranks that Slurm signals too would get the others twice.
+The supervisor therefore reads that probe's queue with `PTRACE_PEEKSIGINFO`. Where ptrace is denied, it counts one copy, as before.
+
+Cost: two short stops of a probe per real-time signal that reaches the ranks directly.
 
 ## Test
 
-The case `slurm-agents-merge-real-time-signals`, which is expected to fail.
+The case `slurm-agents-merge-real-time-signals`, with and without direct copies.
