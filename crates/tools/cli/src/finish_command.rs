@@ -10,13 +10,13 @@ use std::process::Stdio;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use anyhow::Context;
 use respare_publisher::directory::generate_unique_name;
 use respare_publisher::error::is_disk_full;
 use respare_publisher::has_staged_output;
 use respare_publisher::liveness::has_live_agents;
+use respare_slurm::lifetime::is_job_cancelled;
 use respare_slurm::orphans::{get_finish_claim_path, get_finish_end_path};
-use respare_slurm::shared_file::{propose_value, read_value};
+use respare_slurm::shared_file::{find_value, propose_value};
 use respare_slurm::variables::list_script_task_variables;
 use respare_types::JobId;
 use respare_types::event::{Event, EventRecord};
@@ -71,15 +71,23 @@ fn is_disk_full_error(error: &anyhow::Error) -> bool {
 }
 
 fn is_present(path: &Path) -> anyhow::Result<bool> {
-    match read_value(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-        result => result.map(|_| true).with_context(|| format!("cannot read {}", path.display())),
-    }
+    Ok(find_value(path)?.is_some())
 }
 
 /// Tells those who wait for the command of `job` that it has ended.
 pub fn record_finish_end(output_directory: &Path, job: JobId) -> anyhow::Result<()> {
     crate::secret::write_private_file(&get_finish_end_path(output_directory, job), b"")
+}
+
+/// Returns the status that the command gets. A cancelled Slurm job gives that of SIGTERM instead of 0, since its
+/// script would not continue after `srun` either.
+fn find_reported_status(job_status: u8) -> u8 {
+    let is_cancelled =
+        |id| is_job_cancelled(id).inspect_err(|error| tracing::warn!("{error:#}")).unwrap_or(false);
+    match job_status == 0 && respare_slurm::read_job_id().is_some_and(is_cancelled) {
+        true => 128 + libc::SIGTERM as u8,
+        false => job_status,
+    }
 }
 
 /// Runs `script` for a job that has ended with `job_status`. Its stdout and stderr go to `outputs`.
@@ -93,7 +101,7 @@ pub fn run_finish_command(
     write_event(EventRecord::create_now(event, None));
     let mut command = crate::script_environment::create_shell_command(script);
     command.envs(list_script_task_variables());
-    command.env("RESPARE_EXIT_STATUS", job_status.to_string());
+    command.env("RESPARE_EXIT_STATUS", find_reported_status(job_status).to_string());
     // These are the statuses of a shell.
     let exit_status = match command.stdin(Stdio::null()).stdout(stdout).stderr(stderr).status() {
         Ok(status) => status.code().unwrap_or(128 + status.signal().unwrap_or(0)),

@@ -35,8 +35,17 @@ pub fn write_launcher_address(
     crate::secret::write_private_file(&path, address.to_string().as_bytes())
 }
 
-pub fn has_launcher(output_directory: &Path, job: JobId, launch_index: usize) -> bool {
-    read_value(&get_address_path(output_directory, job, launch_index)).is_ok()
+pub fn has_launcher(
+    output_directory: &Path,
+    job: JobId,
+    launch_index: usize,
+) -> anyhow::Result<bool> {
+    Ok(respare_slurm::shared_file::find_value(&get_address_path(
+        output_directory,
+        job,
+        launch_index,
+    ))?
+    .is_some())
 }
 
 /// Calls `write_record`, and after a full disk or an outage repeats it on another thread. The job has the

@@ -18,7 +18,7 @@ use respare_types::signal::JobSignal;
 
 use crate::SlurmStep;
 use crate::command::{query_job, run_slurm_command};
-use crate::shared_file::{get_slurm_directory, propose_value, read_value};
+use crate::shared_file::{find_value, get_slurm_directory, propose_value};
 use crate::site_config::SiteConfig;
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -178,7 +178,7 @@ pub fn record_owner(
 
 /// Returns the id and the restart count of the Slurm job that has started `job`, or last taken it over.
 pub fn read_owner(output_directory: &Path, job: JobId) -> Option<(u32, u32)> {
-    let read_record = |index| read_launch_owner(output_directory, job, index);
+    let read_record = |index| read_launch_owner(output_directory, job, index).ok().flatten();
     (1..).map_while(read_record).last().or_else(|| read_record(0))
 }
 
@@ -187,10 +187,18 @@ pub fn read_launch_owner(
     output_directory: &Path,
     job: JobId,
     launch_index: usize,
-) -> Option<(u32, u32)> {
-    let content = read_value(&get_owner_path(output_directory, job, launch_index)).ok()?;
-    let (job_id, restart_count) = content.trim().split_once(' ')?;
-    job_id.parse().ok().zip(restart_count.parse().ok())
+) -> anyhow::Result<Option<(u32, u32)>> {
+    let content = find_value(&get_owner_path(output_directory, job, launch_index))?;
+    Ok(content.and_then(|content| {
+        let (job_id, restart_count) = content.trim().split_once(' ')?;
+        job_id.parse().ok().zip(restart_count.parse().ok())
+    }))
+}
+
+/// Returns whether Slurm is ending the job `slurm_job_id` before its time limit, as after `scancel` or a requeue.
+pub fn is_job_cancelled(slurm_job_id: u32) -> anyhow::Result<bool> {
+    let fields = query_job(slurm_job_id, "%T %r")?.unwrap_or_default();
+    Ok(fields.strip_prefix("COMPLETING ").is_some_and(|reason| reason.trim() != "TimeLimit"))
 }
 
 /// Waits for the agents of the jobs in `directories` that Slurm is ending. It lists such a job as `COMPLETING`, and

@@ -38,3 +38,11 @@ pub fn read_value(path: &Path) -> io::Result<String> {
     let _ = path.parent().map(std::fs::read_dir);
     std::fs::read_to_string(path)
 }
+
+/// Like [`read_value`], for a file that can be absent.
+pub fn find_value(path: &Path) -> anyhow::Result<Option<String>> {
+    match read_value(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).with_context(|| format!("cannot read {}", path.display())),
+    }
+}

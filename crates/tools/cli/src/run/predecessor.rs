@@ -13,6 +13,7 @@ use respare_slurm::spare_jobs::list_spare_jobs;
 use respare_types::JobId;
 
 use crate::console::print_diagnostic;
+use crate::job_directory::repeat_during_outage;
 use crate::options::JobOptions;
 use crate::take_over::{has_launcher, write_until_success};
 
@@ -27,9 +28,11 @@ fn get_hand_over_path(output_directory: &Path, job: JobId, launch_index: usize) 
 pub fn confirm_hand_over(output_directory: &Path, job: JobId, launch_index: usize) {
     let path = get_hand_over_path(output_directory, job, launch_index);
     // Only a launch under Slurm is cancelled, and the next one removes the job directory at its end.
-    if read_launch_owner(output_directory, job, launch_index).is_some() {
-        write_until_success(move || propose_value(&path, CONFIRMED_VALUE).map(drop));
-    }
+    let directory = output_directory.to_owned();
+    write_until_success(move || match read_launch_owner(&directory, job, launch_index)? {
+        Some(_) => propose_value(&path, CONFIRMED_VALUE).map(drop),
+        None => Ok(()),
+    });
 }
 
 /// Cancels the Slurm job of the launch `launch_index` unless its launcher confirms the hand-over within
@@ -38,13 +41,15 @@ pub fn end_lost_launch(options: &JobOptions, job: JobId, launch_index: usize, ti
     let directory = &options.output_directory;
     std::thread::sleep(timeout);
     withdraw_spare_jobs(options, Requester::OtherLaunch);
-    // The script of agents that were started without a launcher gets their exit status.
-    let Some((owner, restart_count)) =
-        read_launch_owner(directory, job, launch_index).filter(|&(owner, _)| {
-            respare_slurm::read_job_id().is_some_and(|own_id| own_id != owner)
-                && has_launcher(directory, job, launch_index)
-        })
-    else {
+    let find_owner = || {
+        let owner = read_launch_owner(directory, job, launch_index)?;
+        let is_other =
+            |&(id, _): &(u32, u32)| respare_slurm::read_job_id().is_some_and(|it| it != id);
+        // The script of agents that were started without a launcher gets their exit status.
+        let has_script = has_launcher(directory, job, launch_index)?;
+        Ok(owner.filter(|owner| has_script && is_other(owner)))
+    };
+    let Ok(Some((owner, restart_count))) = repeat_during_outage(Duration::MAX, find_owner) else {
         return;
     };
     let has_stopped = || {
