@@ -5,18 +5,17 @@
 //! rank as its own child, so supervision, output and fencing work as without a launcher.
 
 pub(crate) mod contact;
+mod executable;
 pub(crate) mod proxy;
 mod relay;
 
 use std::collections::HashMap;
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::SocketAddr;
-use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
@@ -37,6 +36,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::process::Child;
 use tokio::task::JoinSet;
 
+use self::executable::Executables;
 use self::relay::{DESCRIPTOR_VARIABLE, Relay};
 use crate::applications::find_application_index;
 use crate::context::{GenerationContext, ManagerFailure, SECONDARY_FAILURE_DELAY};
@@ -96,19 +96,10 @@ impl Drop for LauncherProcess {
     }
 }
 
-/// Returns the path of this executable, at which an installation may since have put another file. The
-/// launcher starts it on other hosts too, so `/proc/self/exe` is no substitute.
-fn find_installed_executable() -> io::Result<PathBuf> {
-    let path = std::env::current_exe()?;
-    Ok(match path.as_os_str().as_bytes().strip_suffix(b" (deleted)") {
-        Some(original) if !path.exists() => OsStr::from_bytes(original).into(),
-        _ => path,
-    })
-}
-
 fn start_launcher(
     context: &GenerationContext,
     launcher: Launcher<'_>,
+    executables: Executables,
 ) -> io::Result<LauncherProcess> {
     let workers = context.exchange.get_workers();
     let hosts: Vec<_> = workers.iter().map(|peer| peer.address.ip().to_string()).collect();
@@ -121,11 +112,14 @@ fn start_launcher(
     )?;
     let count_ranks = |worker_index| layout.get_worker_ranks(worker_index).len().to_string();
     let rank_counts = Vec::from_iter((0..layout.get_worker_count()).map(count_ranks));
+    // The command for `srun` uses this variable of the shell.
+    let script = format!("respare_path=$1; shift; exec env {} \"$@\"", launcher.command.trim());
     let mut command = Command::new("sh");
     launcher.environment_changes.configure_command(&mut command);
     command
-        .args(["-c", &format!("exec env {} \"$@\"", launcher.command.trim()), "--mpi-launcher"])
-        .arg(find_installed_executable()?)
+        .args(["-c", &script, "--mpi-launcher"])
+        .arg(executables.local_path)
+        .args(executables.proxy_command)
         .args([LAUNCHER_PROXY_SUBCOMMAND, &context.namespace])
         .arg(std::env::current_dir()?)
         .arg(rank_counts.join(","))
@@ -230,8 +224,9 @@ impl Proxies {
         tasks: &mut JoinSet<()>,
     ) -> io::Result<Self> {
         let is_started = Arc::new(AtomicBool::new(false));
+        let executables = Executables::gather(context).await?;
         if context.exchange.get_worker_index() == 0 {
-            let process = start_launcher(context, launcher)?;
+            let process = start_launcher(context, launcher, executables)?;
             let (context, is_started) = (context.clone(), is_started.clone());
             tasks.spawn(async move { watch_launcher(&context, process, &is_started).await });
         }

@@ -223,11 +223,9 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     })
 }
 
-/// Returns the shell command that runs `srun` through this executable.
+/// Returns the shell command that runs `srun` through this executable, whose path `start_launcher` sets.
 fn format_srun_launcher(output_directory: &Path, srun_options: &str) -> anyhow::Result<String> {
-    let (executable, directory) =
-        (std::env::current_exe()?, std::path::absolute(output_directory)?);
-    let words =
-        [&executable.to_string_lossy(), SRUN_SUBCOMMAND, &directory.to_string_lossy(), "--"];
-    Ok(shlex::try_join(words)? + srun_options)
+    let directory = std::path::absolute(output_directory)?;
+    let words = [SRUN_SUBCOMMAND, &directory.to_string_lossy(), "--"];
+    Ok(format!("\"$respare_path\" {}{srun_options}", shlex::try_join(words)?))
 }
