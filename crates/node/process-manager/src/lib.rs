@@ -12,6 +12,7 @@ mod fence;
 mod launcher;
 mod manager;
 mod multi_prog;
+pub mod own_executable;
 mod pmi;
 mod pmi_barrier;
 mod pmix;

@@ -5,7 +5,9 @@ use std::io::ErrorKind;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
-use respare_output_client::protocol::{MODE_CHANGE_FLAG, OWNER_CHANGE_FLAG, PathCall, Reply};
+use respare_output_client::protocol::{
+    DEFAULT_GROUP_FLAG, MODE_CHANGE_FLAG, OWNER_CHANGE_FLAG, PathCall, Reply,
+};
 use respare_publisher::attributes::copy_file;
 use respare_publisher::directory::{
     find_metadata, generate_unique_name, list_directory, read_marker, remove_file_if_present,
@@ -230,6 +232,9 @@ impl Workspace {
         }
         if entry.metadata.is_file() {
             self.add_event(name, EventKind::Update(get_file_status(&entry.metadata)))?;
+            if flags & DEFAULT_GROUP_FLAG != 0 {
+                self.record_default_group(name)?;
+            }
         }
         if !entry.metadata.is_dir() {
             return self.reply_with_copy(name, entry, true, process_id);
@@ -275,8 +280,10 @@ impl Workspace {
     ) -> Result<Reply> {
         let has_flags = |expected| flags & expected == expected;
         let is_writing = is_write_open(flags);
-        if let Some(entry) = entry.as_ref().filter(|_| flags & libc::O_ACCMODE != libc::O_WRONLY) {
-            self.record_read(name, entry);
+        if flags & libc::O_ACCMODE != libc::O_WRONLY
+            && (entry.is_some() || !has_flags(libc::O_CREAT))
+        {
+            self.record_read(name, entry.as_ref());
         }
         let path = match self.hide_foreign_lock_probe(name, entry, flags)? {
             None if has_flags(libc::O_CREAT | libc::O_APPEND) && !has_flags(libc::O_TRUNC) => {
@@ -504,6 +511,13 @@ impl Workspace {
             }
         };
         if target_exists && !may_replace {
+            if let Location::Unstaged(path, _) = source
+                && !path.starts_with("/proc")
+            {
+                path_status::find_entry(path)
+                    .context("inspect", path)?
+                    .ok_or(refuse(libc::ENOENT))?;
+            }
             return Err(refuse(libc::EEXIST));
         } else if crosses_mounts {
             return Err(refuse(libc::EXDEV));
