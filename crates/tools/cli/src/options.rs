@@ -420,11 +420,12 @@ impl JobOptions {
         let Program { description: program, held_programs, mut host_properties } = node.program;
         host_properties.insert("stdin".into(), node.stdin.description.clone());
         let has_regions = program.snapshot == Some(SnapshotKind::Regions);
-        let configure_stdin =
-            stdin::create_configurator(node.stdin, &node.ram_directory, has_regions)
-                .context("cannot prepare stdin for rank 0")?;
         let environment =
             RankEnvironment::new(self, &program.mpi.applications, node.job_variables)?;
+        let is_broadcast = environment.has_slurm_tasks();
+        let configure_stdin =
+            stdin::create_configurator(node.stdin, &node.ram_directory, has_regions, is_broadcast)
+                .context("cannot prepare stdin for rank 0")?;
         Ok(AgentConfig {
             job: JobConfig {
                 // The agent can have widened its CPU set since it inspected the program.

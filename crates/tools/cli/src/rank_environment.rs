@@ -56,6 +56,11 @@ impl RankEnvironment {
         Ok(Self { changes, slurm_layout: has_tasks.then(|| options.get_layout()) })
     }
 
+    /// Returns whether the ranks stand for the tasks of `srun`.
+    pub fn has_slurm_tasks(&self) -> bool {
+        self.slurm_layout.is_some()
+    }
+
     pub fn configure_rank(&self, rank: Rank, child: &mut ChildCommand) {
         let command = &mut child.command;
         for (name, value) in &self.changes {

@@ -177,7 +177,7 @@ fn run_method(
         create_supervisor_config(options, program, directory.into(), ram_path.clone())?;
     if let Some(path) = stdin {
         let spool = Spool::create(File::open(path)?, &ram_path, Scope::Job)?;
-        config.configure_rank = Some(create_configurator(spool, &ram_path, true)?);
+        config.configure_rank = Some(create_configurator(spool, &ram_path, true, false)?);
     }
     let (configure_rank, directory) = (config.configure_rank.take(), directory.to_owned());
     config.configure_rank = Some(Arc::new(move |rank, child| {

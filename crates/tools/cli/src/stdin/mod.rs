@@ -6,6 +6,7 @@ mod spool;
 
 use std::fs::File;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -22,11 +23,16 @@ pub use self::spool::{Scope, Spool};
 /// As under `mpiexec`, stdin is a pipe, since an open of `/dev/stdin` would start a file at its first byte.
 /// With `has_regions`, only a file shows that descriptor 0 itself was never read, which a snapshot needs. The
 /// preloaded library then makes such an open continue at its position.
+///
+/// With `is_broadcast`, the other ranks get stdin too, as under `srun`: as a file, if it had ended at the job's start.
 pub fn create_configurator(
     spool: Spool,
     ram_directory: &Path,
     has_regions: bool,
+    is_broadcast: bool,
 ) -> io::Result<RankConfigurator> {
+    let broadcast_path =
+        (is_broadcast && spool.has_initial_content()).then(|| spool.get_data_path());
     let needs_pipe = move |spool: &Spool| {
         !spool.is_final() || !has_regions && !matches!(spool.get_length(), Ok(0))
     };
@@ -44,13 +50,20 @@ pub fn create_configurator(
             None if spool.get_length()? == 0 => return Ok(()),
             None => File::open(spool.get_data_path())?.into(),
         };
-        child.command.env(IDENTITY_VARIABLE, format_identity(&descriptor)?);
-        child.stdin = Some(descriptor);
-        Ok(())
+        attach_stdin(child, descriptor)
     };
     Ok(Arc::new(move |rank, child| {
-        if rank == Rank(0) {
-            set_stdin(child).unwrap_or_else(|error| exit_after_error(&error));
-        }
+        let result = match &broadcast_path {
+            _ if rank == Rank(0) => set_stdin(child),
+            Some(path) => File::open(path).and_then(|file| attach_stdin(child, file.into())),
+            None => Ok(()),
+        };
+        result.unwrap_or_else(|error| exit_after_error(&error));
     }))
+}
+
+fn attach_stdin(child: &mut ChildCommand, descriptor: OwnedFd) -> io::Result<()> {
+    child.command.env(IDENTITY_VARIABLE, format_identity(&descriptor)?);
+    child.stdin = Some(descriptor);
+    Ok(())
 }

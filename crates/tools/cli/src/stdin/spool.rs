@@ -182,6 +182,11 @@ impl Spool {
         self.is_equal_on_all_nodes && self.is_complete()
     }
 
+    /// Returns whether stdin had bytes and had ended at the job's start. All nodes and generations agree on that.
+    pub(super) fn has_initial_content(&self) -> bool {
+        ![EMPTY_DESCRIPTION, UNFINISHED_DESCRIPTION].contains(&&*self.description)
+    }
+
     pub(super) fn get_data_path(&self) -> PathBuf {
         self.directory.join("data")
     }
