@@ -85,7 +85,7 @@ mod workspace;
 mod write_log;
 mod write_reversal;
 
-pub use code_files::{find_first_versions, hold_code_files};
+pub use code_files::{find_code_file_outage, find_first_versions, hold_code_files};
 pub use originals::Originals;
 pub use service::{OutputConfig, OutputEvent, OutputService};
 pub use undo_log::remove_undo_log;
