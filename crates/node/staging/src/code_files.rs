@@ -31,7 +31,8 @@ use respare_types::ranks::{GenerationPlan, SnapshotKind};
 
 use self::held::{CodeFile, HeldFile, LISTS_DIRECTORY, keep_reported_files, wait_for_held_files};
 pub use self::held::{
-    FileVersion, find_first_versions, hold_code_files, is_version_held, open_version,
+    FileVersion, find_code_file_outage, find_first_versions, hold_code_files, is_version_held,
+    open_version,
 };
 use crate::client::Client;
 use crate::initialization::is_input_report;

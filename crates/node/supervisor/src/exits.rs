@@ -98,12 +98,11 @@ impl Worker {
             (Some(SHELL_STATUS_AFTER_SIGKILL), _) if !is_exiting => {
                 (RankFailureKind::Killed, "was killed by SIGKILL inside its wrapper".into())
             }
-            // The program has run before, so this node lacks one of its files.
+            // The program has run before, so this node lacks one of its files, or cannot read it now.
             (Some(code), _) if is_launch_failure(process) && self.plan.resume.is_some() => {
                 rank.stage = Stage::Failed;
-                let fault =
-                    format!("rank {} exited with status {code} before it started", rank.rank);
-                return self.context.emit_node_fault(fault);
+                let rank = rank.rank;
+                return self.report_launch_exit(rank, code);
             }
             _ if is_wrapped && !is_exiting && !process.is_connected() => {
                 return self.report_signal_behind_wrapper(index);

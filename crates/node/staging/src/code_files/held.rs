@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use respare_publisher::directory::{
     OutputDirectory, list_directory, list_generations, report_damage,
 };
-use respare_publisher::error::{IoContext, Result};
+use respare_publisher::error::{IoContext, Result, is_outage_error};
 use respare_rank_ipc::FileDigest;
 use respare_types::JobId;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -261,6 +261,17 @@ pub fn find_first_versions<'a>(
         Some((path.to_owned(), held.get_descriptor_path()?.into()))
     };
     Ok(paths.filter_map(find_version).collect())
+}
+
+/// Describes the error of a code file of the job whose file system has an outage. The loader reports that as an absent file.
+pub fn find_code_file_outage(output_directory: &Path, job_id: JobId) -> Option<String> {
+    let files = get_held_files(&OutputDirectory::new(output_directory, job_id)).ok()?;
+    files.iter().find_map(|held| {
+        let path = Path::new(&held.description.absolute_path);
+        let result = File::open(path).and_then(|file| file.read_at(&mut [0], 0));
+        let error = result.err().filter(is_outage_error)?;
+        Some(format!("cannot read {}: {error}", path.display()))
+    })
 }
 
 /// Every agent calls it once the job has a saved epoch, since any of them can get ranks later, and again
