@@ -42,6 +42,10 @@ pub fn retry_during_outage<T>(
     }
 }
 
+fn reopen_stdout() -> io::Result<File> {
+    File::options().write(true).open(STDOUT_PATH)
+}
+
 pub struct StdoutWriter {
     stream: File,
     is_regular_file: bool,
@@ -55,8 +59,7 @@ impl StdoutWriter {
     pub fn open() -> io::Result<Self> {
         let stream = File::from(io::stdout().as_fd().try_clone_to_owned()?);
         let is_regular_file = stream.metadata()?.is_file();
-        let reopen_file = || File::options().write(true).open(STDOUT_PATH).ok();
-        let private_file = is_regular_file.then(reopen_file).flatten();
+        let private_file = is_regular_file.then(reopen_stdout).and_then(Result::ok);
         let is_on_nfs = is_regular_file && is_on_nfs(STDOUT_PATH.as_ref());
         Ok(Self { stream, is_regular_file, is_on_nfs, private_file })
     }
@@ -91,8 +94,13 @@ impl StdoutWriter {
     /// the user has emptied it.
     fn rewrite_parts(&self, parts: &[(Option<u64>, &[u8])]) -> io::Result<bool> {
         for &(offset, part) in parts {
-            let (file, offset) = (self.private_file.as_ref().zip(offset))
+            let offset = offset
                 .ok_or_else(|| io::Error::other("a write has failed, and its offset is unknown"))?;
+            // An outage can have failed the first attempt to open it.
+            let file = match &self.private_file {
+                Some(file) => file,
+                None => &reopen_stdout()?,
+            };
             if file.metadata()?.len() < offset {
                 return Ok(false);
             }
@@ -107,9 +115,13 @@ impl StdoutWriter {
         let mut stream = &self.stream;
         let is_appending = fcntl_getfl(stream)?.contains(OFlags::APPEND);
         let start = stream.seek(if is_appending { SeekFrom::End(0) } else { SeekFrom::Current(0) });
+        let start = match start {
+            Err(error) if is_temporary_error(&error) => return Err(error),
+            result => result.ok(),
+        };
         let length = rustix::io::retry_on_intr(|| rustix::io::write(stream, bytes))?;
         let end = stream.stream_position().ok();
-        Ok((start.ok().filter(|start| Some(start + length as u64) == end), length))
+        Ok((start.filter(|start| Some(start + length as u64) == end), length))
     }
 }
 

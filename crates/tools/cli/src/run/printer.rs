@@ -70,8 +70,8 @@ fn copy_to_stdout(
     files: Option<JournalFiles>,
     progress: &Progress,
 ) -> io::Result<()> {
-    let mut stdout = StdoutWriter::open()?;
     let may_retry = || !progress.has_input_ended.load(SeqCst);
+    let mut stdout = retry_during_outage(may_retry, |_| StdoutWriter::open())?;
     while let Some(text) = retry_during_outage(may_retry, |_| reader.read_batch())? {
         if let Some(files) = &files
             && let Some(write) = LastWrite::describe(STDOUT_PATH, printed_bytes, &text)
