@@ -44,9 +44,19 @@ fn is_only_file_stale(descriptor: c_int, launch_directory: &[u8]) -> bool {
         && kernel::read_path_file_system(path.as_c_str()).is_ok()
 }
 
+/// No other host has removed a file that still has its name.
+fn has_name(path: &CStr, inode: Option<u64>) -> bool {
+    kernel::read_path_status(path).is_ok_and(|status| Some(status.st_ino) == inode)
+}
+
 fn report_failed_write(descriptor: c_int, path: &CStr, error: Errno) {
+    let read_inode = || {
+        kernel::read_cached_status(descriptor, libc::STATX_INO).ok().map(|status| status.stx_ino)
+    };
     if let Some((launch_directory, _)) = split_staging_path(path.to_bytes())
-        && !(error.0 == ESTALE && is_only_file_stale(descriptor, launch_directory))
+        && !(error.0 == ESTALE
+            && is_only_file_stale(descriptor, launch_directory)
+            && !has_name(path, read_inode()))
     {
         report_path(CallKind::ReportFailedWrite, error.0, path);
     }
@@ -62,10 +72,7 @@ fn with_descriptor_path(descriptor: c_int, report: impl FnOnce(&CStr)) {
 /// Call it if a close has failed. The file had `path`, and `inode` unless it was stale already.
 pub(crate) fn check_failed_close(path: &CStr, inode: Option<u64>, error: Errno) {
     let _errno = SavedErrno::save();
-    // No other host has removed a file that still has its name.
-    let has_name =
-        || kernel::read_path_status(path).is_ok_and(|status| Some(status.st_ino) == inode);
-    if error.0 == ESTALE && is_staging_path(path.to_bytes()) && has_name() {
+    if error.0 == ESTALE && is_staging_path(path.to_bytes()) && has_name(path, inode) {
         report_path(CallKind::ReportFailedWrite, error.0, path);
     } else if is_outage_error(error) {
         report_failed_write(-1, path, error);
