@@ -16,7 +16,8 @@ Every SIGTERM limited the wait for such processes to 2 failure timeouts, so that
 
 After a stop request, only idle time counts. A SIGTERM that reaches the worker's agent restores the limit.
 
-Cost: a process that never idles holds a stopped job, as it holds any other. If SIGTERM and SIGKILL then reach only `respare run`, the final epoch is lost.
+Cost: a process that never idles holds a stopped job, as it holds any other.
+A later SIGTERM to `respare run` was [a regression](bug-sigterm-after-stop-request-loses-restart.md).
 
 ## Test
 

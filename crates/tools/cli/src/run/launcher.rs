@@ -190,8 +190,13 @@ impl<'a> Launcher<'a> {
             }
         }
         self.start_agents().await?;
+        let merged_termination = self.observer.signal_relay.merged_termination.clone();
         while !self.is_job_over() {
             tokio::select! {
+                // The agents stay, as at Slurm's time limit, and no longer wait for the ranks' busy processes.
+                () = merged_termination.notified() => {
+                    self.agents.keys().for_each(|&pid| _ = process::kill_process(pid, Signal::TERM));
+                }
                 _ = child_signals.recv() => self.reap_children().await?,
                 observation = self.observer.observe_job() => match observation? {
                     Observation::Acquired(job, launch_index) => self.write_join_files(job, launch_index)?,

@@ -60,7 +60,7 @@ struct Progress {
     printed_bytes: AtomicU64,
     /// The offset in the journal's `printed-L`.
     recorded_bytes: AtomicU64,
-    has_input_ended: AtomicBool,
+    has_input_ended: Arc<AtomicBool>,
 }
 
 /// Copies `reader`, which starts at `printed_bytes` of the merged text, to stdout.
@@ -262,7 +262,12 @@ impl Printer {
     fn finish(self, queue: &mut InputQueue) -> (StdoutMerger, anyhow::Result<()>) {
         let Self { merger, writer, progress, thread, .. } = self;
         drop(writer);
-        progress.has_input_ended.store(queue.is_journaled || !queue.is_suspended, SeqCst);
+        let end_retries_at_signal =
+            |number| signal_hook::flag::register(number, progress.has_input_ended.clone()).is_ok();
+        let keeps_retrying = queue.is_suspended
+            && !queue.is_journaled
+            && respare_agent::signals::list_termination_signals().all(end_retries_at_signal);
+        progress.has_input_ended.fetch_or(!keeps_retrying, SeqCst);
         let join_thread =
             |thread: JoinHandle<_>| thread.join().expect("the printer does not panic");
         if !queue.is_suspended {
@@ -297,6 +302,9 @@ impl Printer {
             record_end(delivery.is_ok(), end_offset).and(delivery.map_err(Into::into))
         } else {
             let result = record_end(false, merged_bytes);
+            if keeps_retrying {
+                print_diagnostic("waiting for stdout to take the text from before the take-over");
+            }
             wait_for_thread(deadline + UNJOURNALED_RETRY_TIMEOUT);
             progress.has_input_ended.store(true, SeqCst);
             let delivery = join_thread(thread).and_then(|()| files.record_delivery(true));

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use respare_agent::admin::AdminRequest;
@@ -14,7 +15,7 @@ use respare_protocol::JobConfig;
 use respare_slurm::lifetime;
 use respare_types::LaunchId;
 use respare_types::signal::{BROADCAST_WINDOW, JobSignal, SIGTERM};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::batch_script::{find_batch_script, wait_for_exit};
@@ -45,6 +46,8 @@ pub struct SignalRelay {
     pub cancellation_signal: Option<i32>,
     /// Whether the job runs only on nodes that have joined by themselves, and outlives this command.
     pub is_detached: bool,
+    /// Notified if the job's log omits a SIGTERM to this command, because it has that of a stop request.
+    pub merged_termination: Arc<Notify>,
     signals: mpsc::UnboundedReceiver<i32>,
     /// The signals that Slurm would send to the tasks of `srun`. They never count as a second SIGTERM.
     slurm_signals: mpsc::UnboundedReceiver<JobSignal>,
@@ -77,6 +80,7 @@ impl SignalRelay {
             waiting_launch: None,
             cancellation_signal: None,
             is_detached: false,
+            merged_termination: Arc::default(),
             signals,
             slurm_signals,
             slurm_signal_sender,
@@ -115,12 +119,19 @@ impl SignalRelay {
         create_request: F,
     ) -> impl Future<Output = Option<()>> + use<F> {
         let mut contact = self.contact.subscribe();
+        let merged_termination = self.merged_termination.clone();
         async move {
             let job = contact.wait_for(Option::is_some).await.ok()?.clone()?;
             let request = create_request(&job);
             let list_addresses =
                 move || contact.borrow().iter().flat_map(|job| job.addresses.clone()).collect();
-            relay_request(job.secret, list_addresses, request).await;
+            let state = relay_request(job.secret, list_addresses, request).await;
+            let is_urgent = |signal: JobSignal| signal.number == SIGTERM && !signal.requests_stop;
+            if matches!(request, AdminRequest::Signal(signal) if is_urgent(signal))
+                && !state.signals.iter().any(|&(signal, _)| is_urgent(signal))
+            {
+                merged_termination.notify_one();
+            }
             Some(())
         }
     }
