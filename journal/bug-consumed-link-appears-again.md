@@ -14,7 +14,8 @@ Without `RENAME_NOREPLACE`, the `link` is not atomic with the removal of the tem
 
 ## Fix
 
-Open.
+Open. Taking a later `st_ctime` of the prepared file for proof of the link was built and run, and passed the case. With a publisher that died just before
+its `link`, and a `chmod -R` before the recovery, the file was then never published, with status 0. Repeating the step is the side that loses nothing.
 
 ## Cost
 

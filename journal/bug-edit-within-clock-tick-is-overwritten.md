@@ -14,7 +14,7 @@ A revision is a length and a time.
 
 ## Fix
 
-Open.
+Open, and not attempted. The plan would need a checksum of each file whose time was in the current tick when the job saw it.
 
 ## Cost
 

@@ -14,7 +14,8 @@ A worker keeps 4 MiB of overwritten bytes per epoch. Beyond that, the file appea
 
 ## Fix
 
-Open.
+Open. Removing the worker's limit was built and run, and crashed the agent: the preloaded library has its own limit, beyond which it reports no range. Saving
+all overwritten bytes in files was not attempted, and neither were the other rows of the table in `docs/output.md`.
 
 ## Cost
 

@@ -14,7 +14,9 @@ Only a file whose content one node has compared is linked to its new name, and t
 
 ## Fix
 
-Open.
+Open. Without the limits of 16 MiB and 256 MiB, the case passes; that was built and run. Its time on a network
+file system was not measured. It was undone: one node would then read the restarts of all
+ranks in each epoch, since a network file system never rules out a writer.
 
 ## Cost
 

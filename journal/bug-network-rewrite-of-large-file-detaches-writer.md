@@ -14,7 +14,9 @@ Such a file system reveals no writer, so a large file is renamed into place.
 
 ## Fix
 
-Open.
+Open. Without the limit of 1 MiB, the case passes; that was built and run. A job that rewrites 8 files of 32 MiB then wrote 512 MiB
+instead of 256 MiB, and took 3.8 s instead of 3.1 s, once each on a loaded local disk. It was undone: one node would then write the restarts of all
+ranks in each epoch, since a network file system never rules out a writer.
 
 ## Cost
 

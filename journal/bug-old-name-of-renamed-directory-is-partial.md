@@ -14,7 +14,8 @@ Each old entry goes in its own step, which checks it for another process's chang
 
 ## Fix
 
-Open.
+Open. Removing the old directory with one rename, at the first of its steps, was built and run, and passed the case. It deleted a file that the user had
+put there between the checkpoint and its publication, which the single steps keep. Checking the tree before that rename would only narrow this race; it was not built.
 
 ## Cost
 

@@ -15,9 +15,12 @@ The successor gives the name to a copy, since the paused node can still write th
 
 ## Fix
 
-Open. Giving the name back would let that node's pending append or truncation damage the result, and nothing revokes its
-descriptor. Keeping the old inode under another name was rejected by argument: a network file system reveals no writer, so each
-such failure would leave a stale copy of the whole file, and the line would still be missing under the right name.
+Open. Two remedies were built and run.
+
+- Giving the name back at the job's end passes the case. A publisher that was stopped just before its `write`, and continued once the name was back, then left
+  `header job_line job_line` with status 0. Nothing revokes its descriptor, so that trades a lost line for a wrong result.
+- Keeping the old inode in `unpublished` still fails the case, since the line is not under the file's name. A network file system reveals no writer, so each
+  such failure would also leave a stale copy of the whole file.
 
 ## Cost
 

@@ -14,7 +14,8 @@ The late publication cannot tell a status file from a pointer or a restart.
 
 ## Fix
 
-Open.
+Open. Publishing the removed file anyway was built and run, and passed the case. A user who removed `restart` for a cold start, and kept the log, then got the
+old experiment's restart back. The two situations have the same files and plans. The epoch's whole files stay in `unpublished/epoch-N`.
 
 ## Cost
 

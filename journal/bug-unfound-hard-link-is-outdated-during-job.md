@@ -14,7 +14,8 @@ It keeps the old inode, which the lost node may still write.
 
 ## Fix
 
-Open. Updating that inode in each epoch would not keep the lost node from damaging it, and would write each change twice.
+Open. Updating the old inode after each epoch was built and run, and passed the case. A publisher that was stopped just before its `write`, and continued
+after that update, then left `header job_line job_line` in the link, with status 0. Without the change, that run ends with the right content.
 
 ## Cost
 

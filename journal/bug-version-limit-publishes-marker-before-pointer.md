@@ -23,6 +23,10 @@ Making them wait was considered again, and rejected by argument. If N ranks each
 N times S changes, and one node makes in sequence what the ranks did in parallel. Publishing only the busiest names at their last version is
 worse than today's order: a pointer could then name a restart that is already removed.
 
+Requesting an epoch after 2,048 events of a worker was then built and run. The variant with 14,000 renames still failed, with one epoch: its loop
+makes no MPI call, and a cut is forced only after a whole interval. A program that offers cuts was not run; at 4,096 ranks that each append a line per step, the
+job-wide limit would need an epoch every 16 steps.
+
 Left: While an epoch with over 65,536 file changes on a node, too many versions, or mapped writes is published, a reader can see
 files out of the program's order.
 

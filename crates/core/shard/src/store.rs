@@ -156,6 +156,11 @@ impl SlotList {
         mapping.unwrap_or(head).get_range(offset..offset + SEGMENT_BYTES)
     }
 
+    /// Returns the length that another process has to map once the store has a successor.
+    pub fn get_extended_length(&self) -> usize {
+        self.store.get_buffer().get_mapping().get_length() * EXTENSION_FACTOR
+    }
+
     /// Returns whether the store suits a successor of `length` bytes.
     pub fn can_store_successor(&self, length: usize) -> bool {
         let buffer_bytes = self.store.get_buffer().get_mapping().get_length();

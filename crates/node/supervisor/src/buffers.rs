@@ -15,6 +15,7 @@ use respare_types::ranks::{CheckpointMode, MemoryShortage, RankEvent};
 use crate::SupervisorConfig;
 use crate::event_loop::Input;
 use crate::generation::Worker;
+use crate::rank::LocalRank;
 
 const COMMIT_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -69,15 +70,24 @@ impl Worker {
         self.ranks.iter().any(|rank| matches!(rank.next_buffer, NextBuffer::Allocating))
     }
 
+    /// Returns the saved snapshot of `rank`, unless that rank could not map its extended store. A wrapper can
+    /// have given it a lower `ulimit -v` than this agent has.
+    fn find_base_snapshot(&self, rank: &LocalRank) -> Option<Arc<SlotList>> {
+        let saved = self.checkpoints.find_saved_snapshot(rank.rank);
+        saved
+            .filter(|saved| self.find_address_shortage(rank, saved.get_extended_length()).is_none())
+    }
+
     /// Fits the stores of the saved snapshots to the recent changes, if memory allows.
     pub(crate) fn resize_stores(&mut self) {
         self.measure_memory();
         if self.needs_room_for_growth() {
             self.free_unused_buffers();
         } else if self.is_within_budget(CheckpointMode::Background) {
-            let saved = self.ranks.iter().filter_map(|rank| {
-                Some((self.checkpoints.find_saved_snapshot(rank.rank)?, rank.size.total_bytes))
-            });
+            let saved = self
+                .ranks
+                .iter()
+                .filter_map(|rank| Some((self.find_base_snapshot(rank)?, rank.size.total_bytes)));
             // A failure is left for `prepare_buffer` to report.
             run_on_snapshots(saved, |saved, length| drop(saved.resize_store(length)));
         }
@@ -89,10 +99,10 @@ impl Worker {
         if self.is_committing() {
             return;
         }
+        let base = self.find_base_snapshot(&self.ranks[index]);
         let rank = &mut self.ranks[index];
         let length = rank.get_expected_bytes();
         let (number, is_forecast) = (rank.rank, length != rank.size.total_bytes);
-        let base = self.checkpoints.find_saved_snapshot(number);
         match &rank.next_buffer {
             NextBuffer::Allocating => return,
             NextBuffer::Ready(loan) if loan.is_fitting(length, base.as_ref()) => return,
