@@ -27,8 +27,7 @@ node/supervisor/src/spawn.rs wraps the error of `exec` with `io::Error::new(erro
 
 The error of `exec` keeps its number, so the job waits as for other errors that only some files have. The finder's variant with SIGBUS under Slurm was not run.
 
-Cost: a single node on which `exec` keeps returning such an error is replaced after 30 s or more, as for a failing writer, instead of at once. Only one such
-replacement is tried before the saved step advances.
+That wait is [bounded for each node](bug-program-error-of-two-spares-ends-job.md), which also has its cost.
 
 ## Test
 

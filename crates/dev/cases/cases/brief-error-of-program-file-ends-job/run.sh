@@ -26,7 +26,7 @@ close_gate 30
 (
     cd launch || exit 2
     status=0
-    "$respare" run --ranks 2 --checkpoint-interval 500ms --events ../events.jsonl -- "$mount_point/model" 0 || status=$?
+    "$respare" run --ranks 2 --checkpoint-interval 500ms ${JOB_OPTION:+"$JOB_OPTION"} --events ../events.jsonl -- "$mount_point/model" 0 || status=$?
     echo "$status" > ../status
 ) < /dev/null > stdout 2> stderr &
 wait_until grep -q 'rank 1 step 28:' stdout
@@ -36,7 +36,7 @@ if [ -z "${CONTROL:-}" ]; then
 fi
 kill -KILL -- "-$(get_rank_node events.jsonl 1 pid)"
 # A job that waits may have no event.
-for _ in $(seq 100); do [ -s status ] || sleep 0.05; done
+for _ in $(seq "${POLL_COUNT:-100}"); do [ -s status ] || sleep 0.05; done
 rm -f fail-all
 open_gates
 wait_until test -s status
