@@ -29,4 +29,4 @@ A chain that ends each segment at the time limit continues as before. It costs o
 
 ## Test
 
-Case `slurm-cancelled-job-submits-next-segment`. The time limit has no test.
+Case `slurm-cancelled-job-submits-next-segment`. A variant that reaches the time limit ran once, outside the tests: Slurm 22.05 showed `TimeLimit`, and the chain continued.

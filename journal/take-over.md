@@ -119,3 +119,9 @@ job running 12 times, 4 of them after votes had moved. Twice it came after the s
 ## Long steps
 
 Steps of up to 20 failure timeouts violated a fixed limit of the checker; see [the review](weakened-tests.md#long-steps-in-a-take-over).
+
+## FESOM2's 822 bytes
+
+One run under kills differed from `mpiexec` in 822 bytes of the restart `t_tracer.1`. A tester of the clients got the same 822 without any checkpoint. They are in an array
+that the model allocates and never initializes (`edge_flux`), and under `mpiexec` with `MALLOC_PERTURB_` they all hold the fill byte. With that variable on both
+sides, three runs as an unprivileged user on several hosts, with 17 faults, gave `mpiexec`'s files, except for one file of timings.
