@@ -15,6 +15,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::mm::{
     MapFlags, MprotectFlags, MremapFlags, ProtFlags, mmap, mmap_anonymous, mprotect, mremap_fixed,
 };
+use rustix::process::{Resource, getrlimit};
 
 /// Replaces the mappings of the executable with equal ones in RAM, unless it is on a local file system.
 ///
@@ -31,11 +32,14 @@ pub unsafe fn move_executable_to_ram() -> anyhow::Result<()> {
     let mut mappings = Process::myself()?.smaps()?.0;
     mappings.retain(|mapping| mapping.pathname == path);
     let length = mappings.iter().map(|it| it.offset + it.address.1 - it.address.0).max();
-    let copy = open_copy(length.unwrap_or(0))?;
+    // A larger memfd gives SIGXFSZ, so each process then has its own pages.
+    let fits =
+        |&length: &u64| getrlimit(Resource::Fsize).current.is_none_or(|limit| length < limit);
+    let copy = length.filter(fits).map(open_copy).transpose()?;
     // SAFETY: the caller guarantees that nothing changes the mappings meanwhile.
-    mappings.iter().try_for_each(|mapping| unsafe { replace_mapping(mapping, &copy) })?;
+    mappings.iter().try_for_each(|mapping| unsafe { replace_mapping(mapping, copy.as_ref()) })?;
     // Its children find the descriptor.
-    _ = EXECUTABLE_COPY.set(copy);
+    _ = copy.map(|copy| EXECUTABLE_COPY.set(copy));
     Ok(())
 }
 
@@ -64,7 +68,7 @@ fn find_copy_of_parent(name: &str) -> Option<File> {
 
 /// # Safety
 /// Nothing may write to `mapping` during the call, and `copy` must have the bytes of its file.
-unsafe fn replace_mapping(mapping: &MemoryMap, copy: &File) -> io::Result<()> {
+unsafe fn replace_mapping(mapping: &MemoryMap, copy: Option<&File>) -> io::Result<()> {
     let address = std::ptr::with_exposed_provenance_mut::<u8>(mapping.address.0 as usize);
     let size = (mapping.address.1 - mapping.address.0) as usize;
     let mut protection = MprotectFlags::READ;
@@ -75,13 +79,13 @@ unsafe fn replace_mapping(mapping: &MemoryMap, copy: &File) -> io::Result<()> {
         || mapping.extension.map.get("Anonymous") != Some(&0);
     // SAFETY: the new mapping gets the content and the protection of the old one, and replaces it atomically.
     unsafe {
-        let new_address = if is_modified {
+        let new_address = if let Some(copy) = copy.filter(|_| !is_modified) {
+            mmap(null_mut(), size, ProtFlags::READ, MapFlags::PRIVATE, copy, mapping.offset)?
+        } else {
             let access = ProtFlags::READ | ProtFlags::WRITE;
             let new_address = mmap_anonymous(null_mut(), size, access, MapFlags::PRIVATE)?;
             address.copy_to_nonoverlapping(new_address.cast(), size);
             new_address
-        } else {
-            mmap(null_mut(), size, ProtFlags::READ, MapFlags::PRIVATE, copy, mapping.offset)?
         };
         mprotect(new_address, size, protection)?;
         mremap_fixed(new_address, size, size, MremapFlags::MAYMOVE, address.cast())?;
