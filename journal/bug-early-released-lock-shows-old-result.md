@@ -15,8 +15,12 @@ That result is published only with the next epoch.
 
 ## Fix
 
-Open. Deferring every release until then was rejected by argument: a program that locks a shared log in each step would hold that
-lock almost always, and two such jobs would advance by one step per epoch.
+Open. Deferring the release of every awaited lock until then was built and run. This case passed, but a program that locks a file
+in each step then starved the others: three calls of `flock --wait 8` all timed out, against 3 to 15 ms without the change.
+`listing-keeps-released-directory-lock` failed, and `lock-released-with-unpublished-half-of-update` hung. A lock through a
+read-only descriptor, as flock(1) takes it, is the process's own and cannot be deferred at all.
+
+A next holder that also writes is covered by bug-locked-counter-of-two-writers-ends-job.md.
 
 ## Cost
 
@@ -24,4 +28,4 @@ None.
 
 ## Test
 
-The case `early-released-lock-shows-old-result`, which is expected to fail.
+Case `early-released-lock-shows-old-result`, which is expected to fail.
