@@ -15,8 +15,6 @@ use crate::nfs;
 use crate::order::FileTime;
 
 const PERMISSION_BITS: u32 = 0o7777;
-/// In the mode of a sealed file: the program has set its group, which therefore replaces a foreign one.
-pub const EXPLICIT_GROUP_FLAG: u32 = 1 << 31;
 const OWNER_READ_WRITE: u32 = 0o600;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,11 +38,9 @@ impl Attributes {
     /// that another process's change of them lasts.
     pub fn merge_changes(&self, base: Option<Self>, published: &Metadata) -> Self {
         let (Some(base), published) = (base, Self::from_metadata(published)) else { return *self };
-        let flag = self.mode & EXPLICIT_GROUP_FLAG;
-        let is_mode_unchanged = (self.mode ^ base.mode) & !EXPLICIT_GROUP_FLAG == 0;
         Self {
-            mode: if is_mode_unchanged { published.mode | flag } else { self.mode },
-            group_id: if self.group_id == base.group_id && flag == 0 {
+            mode: if self.mode == base.mode { published.mode } else { self.mode },
+            group_id: if self.group_id == base.group_id {
                 published.group_id
             } else {
                 self.group_id
@@ -61,7 +57,7 @@ impl Attributes {
             change_group(file, self.group_id)?;
         }
         if current.mode != self.mode || current.group_id != self.group_id {
-            file.set_permissions(Permissions::from_mode(self.mode & !EXPLICIT_GROUP_FLAG))?;
+            file.set_permissions(Permissions::from_mode(self.mode))?;
         }
         let Some(time) = self.modified else { return Ok(()) };
         Ok(futimens(file, &create_timestamps(time))?)

@@ -11,7 +11,7 @@ use std::sync::{Mutex, PoisonError};
 
 use rustix::fs::{Access, access};
 
-use crate::attributes::{Attributes, EXPLICIT_GROUP_FLAG, change_group};
+use crate::attributes::{Attributes, change_group};
 use crate::directory::{OutputDirectory, generate_unique_name};
 
 /// Whether each group that has been tried is foreign.
@@ -24,7 +24,7 @@ impl OutputDirectory {
     }
 
     /// A file server can have its own list of the user's groups, so this tries it.
-    pub fn is_foreign_group(&self, group_id: u32) -> io::Result<bool> {
+    fn is_foreign_group(&self, group_id: u32) -> io::Result<bool> {
         let mut groups = FOREIGN_GROUPS.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(&is_foreign) = groups.get(&group_id) {
             return Ok(is_foreign);
@@ -44,7 +44,6 @@ impl OutputDirectory {
         entry: &Metadata,
     ) -> io::Result<Attributes> {
         if attributes.group_id == entry.gid()
-            || attributes.mode & EXPLICIT_GROUP_FLAG != 0
             || !self.is_default_group(attributes.group_id)?
             || !self.is_foreign_group(entry.gid())?
         {

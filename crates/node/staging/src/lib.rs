@@ -24,7 +24,6 @@ mod directory_renames;
 mod directory_times;
 mod directory_transfers;
 mod disk_space;
-mod explicit_groups;
 mod file_locks;
 mod hard_links;
 mod held_directories;

@@ -5,9 +5,7 @@ use std::io::ErrorKind;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
-use respare_output_client::protocol::{
-    DEFAULT_GROUP_FLAG, MODE_CHANGE_FLAG, OWNER_CHANGE_FLAG, PathCall, Reply,
-};
+use respare_output_client::protocol::{MODE_CHANGE_FLAG, OWNER_CHANGE_FLAG, PathCall, Reply};
 use respare_publisher::attributes::copy_file;
 use respare_publisher::directory::{
     find_metadata, generate_unique_name, list_directory, read_marker, remove_file_if_present,
@@ -232,9 +230,6 @@ impl Workspace {
         }
         if entry.metadata.is_file() {
             self.add_event(name, EventKind::Update(get_file_status(&entry.metadata)))?;
-            if flags & DEFAULT_GROUP_FLAG != 0 {
-                self.record_default_group(name)?;
-            }
         }
         if !entry.metadata.is_dir() {
             return self.reply_with_copy(name, entry, true, process_id);

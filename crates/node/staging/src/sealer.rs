@@ -13,9 +13,7 @@ use std::time::{Duration, Instant};
 
 use respare_coding::compute_checksum;
 use respare_publisher::appends::report_growth;
-use respare_publisher::attributes::{
-    Attributes, EXPLICIT_GROUP_FLAG, open_for_reading, open_handle, reopen_handle,
-};
+use respare_publisher::attributes::{Attributes, open_for_reading, open_handle, reopen_handle};
 use respare_publisher::directory::{
     find_metadata, generate_unique_name, read_marker, remove_file_if_present,
 };
@@ -195,7 +193,6 @@ impl Sealer {
                 let was_held = previous_held_names.contains(name) && !usage.history.is_replaced;
                 workspace.check_published_base(name, sealed, &usage.history, was_held)
             };
-            let mut has_explicit_group = false;
             let kind = match workspace.find_staged(name)? {
                 Some(entry) if entry.is_special_file() => {
                     self.versions.insert(name.clone(), Version::NoFile);
@@ -227,14 +224,6 @@ impl Sealer {
                     self.retentions.extend(
                         retention.map(|retention| (name.clone(), Retention { epoch, ..retention })),
                     );
-                    has_explicit_group = workspace.take_explicit_group(name, published.as_ref())?
-                        && !history.is_unlinked;
-                    // The last seal has not published its group, so this one must find a change.
-                    if let Some(Version::File(version)) = self.versions.get_mut(name)
-                        && has_explicit_group
-                    {
-                        version.attributes.mode |= EXPLICIT_GROUP_FLAG;
-                    }
                     let result =
                         self.seal_file(workspace, name, &entry, usage, &mut history, epoch);
                     // The original can change while it is compared with the copy.
@@ -269,19 +258,13 @@ impl Sealer {
                     )?,
                 },
             };
-            let Some(mut kind) = kind else { continue };
+            let Some(kind) = kind else { continue };
             if !history.is_unlinked {
                 workspace.check_input_holders(name)?;
             }
             let (base_attributes, extended_attributes) =
                 self.seal_attributes(workspace, name, &kind, &history)?;
             history.predecessors = workspace.advance_origin(name, &kind, epoch)?;
-            if let ChangeKind::Replace { attributes, .. } | ChangeKind::Patch { attributes, .. } =
-                &mut kind
-                && has_explicit_group
-            {
-                attributes.mode |= EXPLICIT_GROUP_FLAG;
-            }
             let is_removal = matches!(kind, ChangeKind::Remove { .. });
             let identity = (!is_removal).then(|| workspace.assign_identity(name)).transpose()?;
             changes.push(Change {

@@ -231,15 +231,15 @@ impl SystemCall {
 
     /// Adds to `call` which attributes this system call changes.
     fn describe_change(&self, call: PathCall) -> PathCall {
-        let mark_ownership_change = |index: usize| {
+        let changes_ownership = |index: usize| {
             let [user, group] = [index, index + 1].map(|index| self.arguments[index] as _);
-            call.mark_ownership_change(user, group)
+            functions::changes_ownership(user, group)
         };
         call.require_owner(match self.number {
             #[cfg(target_arch = "x86_64")]
             libc::SYS_chmod => return call.mark_mode_change(),
             #[cfg(target_arch = "x86_64")]
-            libc::SYS_chown | libc::SYS_lchown => return mark_ownership_change(1),
+            libc::SYS_chown | libc::SYS_lchown => changes_ownership(1),
             #[cfg(target_arch = "x86_64")]
             libc::SYS_utime | libc::SYS_utimes => self.arguments[1] != 0,
             #[cfg(target_arch = "x86_64")]
@@ -247,8 +247,8 @@ impl SystemCall {
             libc::SYS_fchmod | libc::SYS_fchmodat | FCHMODAT2_NUMBER => {
                 return call.mark_mode_change();
             }
-            libc::SYS_fchown => return mark_ownership_change(1),
-            libc::SYS_fchownat => return mark_ownership_change(2),
+            libc::SYS_fchown => changes_ownership(1),
+            libc::SYS_fchownat => changes_ownership(2),
             // SAFETY: this argument is null, or points to two times.
             libc::SYS_utimensat => unsafe { functions::has_explicit_times(self.arguments[2] as _) },
             _ => false,

@@ -27,8 +27,6 @@ pub const STAGED_DESCRIPTOR_FLAG: u32 = 1 << 30;
 pub const OWNER_CHANGE_FLAG: u32 = 1 << 25;
 /// In the same flags: the call sets the mode.
 pub const MODE_CHANGE_FLAG: u32 = 1 << 24;
-/// In the same flags: the call sets the group to the process's effective group.
-pub const DEFAULT_GROUP_FLAG: u32 = 1 << 23;
 /// In the flags of [`PathCall::Inspect`]: the call only reports that its process runs this file.
 pub const CODE_FILE_FLAG: u32 = 1 << 29;
 /// With [`CODE_FILE_FLAG`]: the dynamic loader has mapped the file.

@@ -16,15 +16,4 @@ setpriv --reuid 1001 --regid 100 --groups 2000 env HOME="$work_directory" timeou
     { tail -n 1 ../stderr; exit 2; }
 variant=group
 check_value "$(stat -c %g delivery/old)" "100"
-
-# In a later epoch than a write, with a rewrite, and beside a file whose group the program does not set.
-variant=later
-for name in appended rewritten kept; do install -o 1001 -g $group -m 640 /dev/null delivery/$name; done
-setpriv --reuid 1001 --regid 100 --groups 2000 env HOME="$work_directory" timeout -s KILL 60 "$respare" run --ranks 1 \
-    --checkpoint-interval 200ms -- "$model" 'echo line >> delivery/appended' 'test -e end' \
-    'cd delivery; echo new | tee rewritten > kept; chgrp 100 appended rewritten' < /dev/null 2> ../stderr &
-wait_until test -s delivery/appended
-touch end
-wait $! || { tail -n 1 ../stderr; exit 2; }
-check_value "$(stat -c %g:%a:%s delivery/{appended,rewritten,kept} | xargs)" "100:640:5 100:640:4 $group:640:4"
 exit $((failure_count > 0))

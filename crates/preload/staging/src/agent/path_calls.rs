@@ -22,7 +22,6 @@ use crate::{Result, descriptors, filter, foreign_memory, identity, lease};
 const STAGED_DESCRIPTOR_FLAG: c_int = 1 << 30;
 const OWNER_CHANGE_FLAG: c_int = 1 << 25;
 const MODE_CHANGE_FLAG: c_int = 1 << 24;
-const DEFAULT_GROUP_FLAG: c_int = 1 << 23;
 
 /// The variants of `PathCall` in `protocol.rs`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,14 +88,6 @@ impl PathCall {
     /// Tells the agent that only the file's owner may make this change of attributes, if `is_required`.
     pub(crate) const fn require_owner(self, is_required: bool) -> Self {
         Self { flags: self.flags | if is_required { OWNER_CHANGE_FLAG } else { 0 }, ..self }
-    }
-
-    /// Tells the agent what a call of the `chown` family changes.
-    pub(crate) fn mark_ownership_change(self, user: libc::uid_t, group: libc::gid_t) -> Self {
-        // SAFETY: the call takes no pointer.
-        let group_flag = if group == unsafe { libc::getegid() } { DEFAULT_GROUP_FLAG } else { 0 };
-        let is_change = user != libc::uid_t::MAX || group != libc::gid_t::MAX;
-        Self { flags: self.flags | group_flag, ..self }.require_owner(is_change)
     }
 
     /// Tells the agent that this call sets the mode.

@@ -39,6 +39,11 @@ pub(crate) fn stage_descriptor<T: ReturnValue>(
     }
 }
 
+/// Returns whether a call of the `chown` family changes anything, for which the caller must own the file.
+pub(crate) fn changes_ownership(user: uid_t, group: gid_t) -> bool {
+    user != uid_t::MAX || group != gid_t::MAX
+}
+
 /// Returns whether the `times` of `utimensat` need the file's owner, as all do but "now" or "omit" for both.
 ///
 /// # Safety
@@ -62,16 +67,16 @@ interpose! {
         stage_call(call, path, |path| next(at, path, mode, flags))
     };
     fn chown(path: Text, user: uid_t, group: gid_t) -> c_int = |next| {
-        let call = CHANGE.mark_ownership_change(user, group);
+        let call = CHANGE.require_owner(changes_ownership(user, group));
         stage_call(call, path, |path| next(path, user, group))
     };
     fn lchown(path: Text, user: uid_t, group: gid_t) -> c_int = |next| {
-        let call = CHANGE_LINK.mark_ownership_change(user, group);
+        let call = CHANGE_LINK.require_owner(changes_ownership(user, group));
         stage_call(call, path, |path| next(path, user, group))
     };
     fn fchownat(at: c_int, path: Text, user: uid_t, group: gid_t, flags: c_int) -> c_int = |next| {
         let call = ChangeAttributes.at_directory(at, flags);
-        let call = call.mark_ownership_change(user, group);
+        let call = call.require_owner(changes_ownership(user, group));
         stage_call(call, path, |path| next(at, path, user, group, flags))
     };
     fn utime | utimes(path: Text, times: Opaque) -> c_int =
@@ -97,7 +102,7 @@ interpose! {
             None => next(file, mode),
         });
     fn fchown(file: c_int, user: uid_t, group: gid_t) -> c_int =
-        |next| stage_descriptor(CHANGE.mark_ownership_change(user, group), file, |path| match path {
+        |next| stage_descriptor(CHANGE.require_owner(changes_ownership(user, group)), file, |path| match path {
             Some(path) => NEXT_CHOWN.get_function()(path, user, group),
             None => next(file, user, group),
         });

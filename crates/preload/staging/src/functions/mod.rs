@@ -11,7 +11,7 @@ mod tree_walk;
 
 use respare_interpose::{ReturnValue, borrow_text};
 
-pub(crate) use self::attributes::{has_explicit_times, stage_descriptor};
+pub(crate) use self::attributes::{changes_ownership, has_explicit_times, stage_descriptor};
 #[cfg(target_arch = "x86_64")]
 pub(crate) use self::listings::scandir;
 pub(crate) use self::listings::{inspect_directory, is_attribute_query};
