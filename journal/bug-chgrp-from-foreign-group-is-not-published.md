@@ -14,17 +14,15 @@ The working copy has the default group already, so the call changes nothing.
 
 ## Fix
 
-A `chown` to the effective group leaves a marker if the published file has another group. The seal then sets a flag in the
-change's mode, with which the publisher does not keep the foreign group.
-
-Left: a directory, a new file of a setgid directory, and a file that is renamed in that epoch
-(`chgrp-of-directory-from-foreign-group-is-not-published`).
+Open. An attempt recorded each `chown` to the effective group, and published that group. This case passed, but `stat` of the
+working copy shows the default group too, so a program that only preserved a file's ownership gave it to that group
+(bug-preserving-chown-exposes-foreign-group-file.md). It was undone. A fix must first let every `stat` show the foreign group, and
+let a `chown` to it succeed.
 
 ## Cost
 
-Counted: one lookup per sealed file whose published group is not the default one. A plan's mode has one more bit, which plans of
-earlier releases lack.
+None.
 
 ## Test
 
-Case `chgrp-from-foreign-group-is-not-published`.
+Case `chgrp-from-foreign-group-is-not-published`, which is expected to fail.

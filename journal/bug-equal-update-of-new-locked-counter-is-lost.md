@@ -11,17 +11,18 @@ instead of 2, with status 0.
 
 ## Cause
 
-The release of a lock publishes nothing, and the publisher accepts another process's equal file. `check_equal_update` needs an old
-content.
+The release of a lock publishes nothing, and the publisher accepts another process's equal file.
 
 ## Fix
 
-The job rolls back; see bug-locked-counter-of-two-writers-ends-job.md. That needs an `open` of the absent name, not only a `stat`.
+Open. An attempt rolled the job back if the program had found the name absent after a lock. This case passed, but two jobs that
+fill a cache under a lock make the same calls, and their rollbacks ended one of them (bug-shared-cache-under-lock-ends-job.md). It
+was undone.
 
 ## Cost
 
-See there.
+None.
 
 ## Test
 
-Case `equal-update-of-new-locked-counter-is-lost`.
+Case `equal-update-of-new-locked-counter-is-lost`, which is expected to fail.

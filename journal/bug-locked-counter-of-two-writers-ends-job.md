@@ -16,17 +16,17 @@ The release of a lock publishes nothing, so the other process changes the old co
 ## Fix
 
 A process reports each exclusive lock of a whole file for which it has waited, also through a read-only descriptor. If a worker
-has had such a lock since the last seal, and its program then reads a file of up to 64 KiB or finds it absent, and rewrites or
+has had such a lock since the last seal, and its program then reads a file of up to 64 KiB, and rewrites or
 replaces it, another process's change of that file rolls the job back (`check_locked_update`). The repeated update reads the other
 one. Without such a lock, two writers stay a conflict.
 
-Left: an update through one `O_RDWR` descriptor, or between the seal and its publication, still ends the job. For equal bytes, see
+Left: a new file, or an update through one `O_RDWR` descriptor, or between the seal and its publication, still ends the job. For equal bytes, see
 `equal-update-during-publication-is-lost`.
 
 ## Cost
 
 Counted: one request per such lock, one marker per such rewrite, and up to three lookups per sealed file. Each collision costs a
-rollback, also if two jobs fill one small cache under a lock, and counts towards the 4 crashes between two epochs.
+rollback, also if two jobs refresh one existing small file under a lock, and counts towards the 4 crashes between two epochs.
 
 ## Test
 

@@ -8,7 +8,7 @@
 //! | `origin` | An [`Origin`]. |
 //! | `discarded` | The published revision when the program last truncated, replaced or removed the file. |
 //! | `checksum` | That of the discarded revision, if the program has removed a small file, or has read it and then discarded it. |
-//! | `locked` | None. Since the last seal, the program has waited for a lock, read the file or found it absent, and rewritten it. |
+//! | `locked` | None. Since the last seal, the program has waited for a lock, read the file and rewritten it. |
 //! | `refreshed` | None. The copy has taken over an edit since it was last sealed. |
 //! | `observed` | The epoch of the origin, and the inode with which a call has found it published. |
 //! | `held` | None. A process held the copy open at the last seal. |
@@ -228,12 +228,12 @@ impl Workspace {
         Ok(epoch == Epoch(0) || epoch <= PublishingLock::peek_progress(&self.directory)?)
     }
 
-    /// Records that the program can derive a new version of `name` from the content of `entry`, or from its absence.
-    pub fn record_read(&mut self, name: &OutputName, entry: Option<&Entry>) {
+    /// Records that the program can derive a new version of `name` from the content of `entry`.
+    pub fn record_read(&mut self, name: &OutputName, entry: &Entry) {
         let max_length = if self.has_awaited_lock { MAX_CHECKSUM_BYTES } else { MAX_COUNTER_BYTES };
-        if entry.map_or(self.has_awaited_lock, |it| {
-            it.metadata.is_file() && it.metadata.len() <= max_length
-        }) && self.read_names.len() < MAX_READ_NAME_COUNT
+        if entry.metadata.is_file()
+            && entry.metadata.len() <= max_length
+            && self.read_names.len() < MAX_READ_NAME_COUNT
             && !self.read_names.contains(name)
         {
             self.read_names.insert(name.clone());

@@ -275,10 +275,8 @@ impl Workspace {
     ) -> Result<Reply> {
         let has_flags = |expected| flags & expected == expected;
         let is_writing = is_write_open(flags);
-        if flags & libc::O_ACCMODE != libc::O_WRONLY
-            && (entry.is_some() || !has_flags(libc::O_CREAT))
-        {
-            self.record_read(name, entry.as_ref());
+        if let Some(entry) = entry.as_ref().filter(|_| flags & libc::O_ACCMODE != libc::O_WRONLY) {
+            self.record_read(name, entry);
         }
         let path = match self.hide_foreign_lock_probe(name, entry, flags)? {
             None if has_flags(libc::O_CREAT | libc::O_APPEND) && !has_flags(libc::O_TRUNC) => {
