@@ -4,7 +4,7 @@
 //! first journal event.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::ops::Deref;
 use std::os::unix::fs::symlink;
 use std::path::Path;
@@ -40,7 +40,12 @@ pub fn hold_lock<W: Deref<Target = Workspace>, T>(
             return Err(OutputError::Locked);
         }
         let result = work(&mut workspace);
-        fs::remove_file(path).tolerate(ErrorKind::NotFound).context("remove", path).and(result)
+        // Only a rollback discards a lock that stays, and `ESTALE` can repeat the call or go to the program instead.
+        let removal = fs::remove_file(path).map_err(|error| match error.kind() {
+            ErrorKind::StaleNetworkFileHandle => io::Error::from_raw_os_error(libc::EIO),
+            _ => error,
+        });
+        removal.tolerate(ErrorKind::NotFound).context("remove", path).and(result)
     });
     update(&workspace, false);
     result
