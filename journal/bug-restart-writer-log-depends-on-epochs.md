@@ -14,7 +14,9 @@ Only the writer's stdout, stderr and pointers are discarded.
 
 ## Fix
 
-Open; nothing was built. Undoing all its changes would also lose what steps have buffered and the writer flushes.
+No fix is possible, by argument. One writer appends a line about the restart; another appends the records that its steps have
+buffered, and empties that buffer. Both open, write and close one file. Undoing the change loses the second program's records,
+keeping it makes the first one's log depend on the epochs, and a stop refuses the second, which is right today.
 
 ## Test
 
