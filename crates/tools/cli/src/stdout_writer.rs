@@ -53,6 +53,8 @@ pub struct StdoutWriter {
     /// Another open file description of a regular file. It does not append, and a writer that shares
     /// `stream`, such as stderr, cannot consume its deferred errors.
     private_file: Option<File>,
+    /// After an error of `write_text`, the length of the prefix that the file certainly has.
+    pub stored_prefix_bytes: usize,
 }
 
 impl StdoutWriter {
@@ -61,7 +63,7 @@ impl StdoutWriter {
         let is_regular_file = stream.metadata()?.is_file();
         let private_file = is_regular_file.then(reopen_stdout).and_then(Result::ok);
         let is_on_nfs = is_regular_file && is_on_nfs(STDOUT_PATH.as_ref());
-        Ok(Self { stream, is_regular_file, is_on_nfs, private_file })
+        Ok(Self { stream, is_regular_file, is_on_nfs, private_file, stored_prefix_bytes: 0 })
     }
 
     /// Returns once `bytes` are in the pipe or on the disk.
@@ -70,7 +72,7 @@ impl StdoutWriter {
             return BlockingWriter(&self.stream).write_all(bytes);
         }
         let (mut remaining_bytes, mut parts, mut has_sync_failed) = (bytes, Vec::new(), false);
-        retry_during_outage(may_retry, |has_failed| {
+        let result = retry_during_outage(may_retry, |has_failed| {
             // NFS accepts a write, reports its failure at any later call, and then drops its data.
             let may_lack_parts = has_sync_failed || has_failed && self.is_on_nfs;
             if may_lack_parts && !self.rewrite_parts(&parts)? {
@@ -81,13 +83,22 @@ impl StdoutWriter {
                 parts.push((offset, &remaining_bytes[..length]));
                 remaining_bytes = &remaining_bytes[length..];
             }
-            // A file system can keep a deferred error for the description that has written.
-            let files = self.private_file.iter().chain([&self.stream]);
-            let results = files.map(|file| file.sync_data().tolerate(ErrorKind::InvalidInput));
-            let result = Vec::from_iter(results).into_iter().try_for_each(|it| it.map(drop));
+            let result = self.sync_file();
             has_sync_failed |= result.is_err();
             result
-        })
+        });
+        let is_prefix_stored =
+            result.is_err() && !has_sync_failed && !self.is_on_nfs && self.sync_file().is_ok();
+        self.stored_prefix_bytes =
+            if is_prefix_stored { bytes.len() - remaining_bytes.len() } else { 0 };
+        result
+    }
+
+    fn sync_file(&self) -> io::Result<()> {
+        // A file system can keep a deferred error for the description that has written.
+        let files = self.private_file.iter().chain([&self.stream]);
+        let results = files.map(|file| file.sync_data().tolerate(ErrorKind::InvalidInput));
+        Vec::from_iter(results).into_iter().try_for_each(|it| it.map(drop))
     }
 
     /// Writes `parts` again at their offsets. Returns false if the file ends before one of them, since
@@ -137,6 +148,7 @@ mod tests {
             is_regular_file: true,
             is_on_nfs: true,
             private_file: Some(file.reopen()?),
+            stored_prefix_bytes: 0,
         };
         let write_part =
             |bytes: &'static [u8]| Ok::<_, io::Error>((writer.write_part(bytes)?.0, bytes));

@@ -82,7 +82,10 @@ fn copy_to_stdout(
         if files.as_ref().is_some_and(JournalFiles::is_taken_for_lost) {
             return Err(ErrorKind::BrokenPipe.into());
         }
-        stdout.write_text(&text, may_retry)?;
+        if let Err(error) = stdout.write_text(&text, may_retry) {
+            progress.printed_bytes.fetch_add(stdout.stored_prefix_bytes as u64, SeqCst);
+            return Err(error);
+        }
         printed_bytes += text.len() as u64;
         progress.printed_bytes.store(printed_bytes, SeqCst);
         // With an older offset, the next launch can only repeat text.
