@@ -259,6 +259,9 @@ impl Sealer {
                 },
             };
             let Some(kind) = kind else { continue };
+            if history.is_replaced {
+                workspace.check_restarted_log(name)?;
+            }
             if !history.is_unlinked {
                 workspace.check_input_holders(name)?;
             }

@@ -62,6 +62,16 @@ impl Workspace {
         Err(self.report_lost_base(name, was_held))
     }
 
+    /// Fails if the program has renamed, truncated or removed `name` with bytes that the published log has lost, since a
+    /// publication has started it again.
+    pub fn check_restarted_log(&self, name: &OutputName) -> Result<()> {
+        let Some(length) = self.read_origin_length(name)? else { return Ok(()) };
+        let is_outdated = self.directory.has_restarted_log(name)?
+            && self.is_origin_published(name)?
+            && self.find_published(name)?.is_some_and(|file| file.metadata.len() < length);
+        if is_outdated { Err(self.report_lost_base(name, false)) } else { Ok(()) }
+    }
+
     /// Fails if another process has put a link or a file in the place of a directory in which `changes` lie.
     pub fn check_published_ancestors(&self, changes: &[Change]) -> Result<()> {
         let ancestor = self.find_replaced_ancestor(changes.iter().map(|change| &change.name))?;
