@@ -16,16 +16,15 @@ server holds.
 
 ## Fix
 
-The request says what it has done to the descriptor's `flock`. If the kernel lists none and the file is on FUSE, the agent records
-it for all descriptors of that description (file_locks/unlisted.rs), until a release or their close.
-
-Left: a restore loses such a lock (`restore-loses-flock-on-fuse`). By reading, the record locks of such a server are missed too,
-and so is a duplicate that is made after the call once the others are closed.
+Open. An attempt took the lock from the request, and kept it until a release or the descriptor's close. This case passed, but a
+restore lost the lock, and the agent could not tell that `dup2` had ended it, so other processes waited forever
+(bug-reopened-file-keeps-flock-on-fuse.md). Ending it at each reported close failed both that case and a script's lock. A probe of
+the lock could make the program's own `LOCK_NB` fail. The attempt was undone.
 
 ## Cost
 
-Counted: one more read of `fdinfo` per `flock`. The message from a process to its own agent has two more fields.
+None.
 
 ## Test
 
-Case `flock-on-fuse-excludes-no-process`, which also checks both kinds of release.
+Case `flock-on-fuse-excludes-no-process`, which is expected to fail.

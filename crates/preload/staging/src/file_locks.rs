@@ -37,15 +37,6 @@ enum LockCall {
     ReportWait,
 }
 
-/// The variants of `FlockChange` in `protocol.rs`.
-#[derive(Clone, Copy)]
-enum FlockChange {
-    Unchanged,
-    Release,
-    Shared,
-    Exclusive,
-}
-
 /// The variants of `LockKind` in `file_lock.rs`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum LockKind {
@@ -193,14 +184,7 @@ impl LockRequest {
     /// Reports that this request has been applied.
     #[inline(never)]
     fn extend_lock(&self, is_blocking: bool) -> Result<Outcome> {
-        let change = match (self.kind, self.get_type()) {
-            (LockKind::Flock, F_WRLCK) => FlockChange::Exclusive,
-            (LockKind::Flock, F_RDLCK) => FlockChange::Shared,
-            (LockKind::Flock, _) => FlockChange::Release,
-            _ => FlockChange::Unchanged,
-        };
-        let fields =
-            [self.descriptor as u64, LockCall::Extend as u64, is_blocking.into(), change as u64];
+        let fields = [self.descriptor as u64, LockCall::Extend as u64, is_blocking.into()];
         let _call = ForwardedCall::begin();
         Message::new().send_lock_call(&fields)
     }
@@ -249,7 +233,7 @@ impl LockRequest {
             } else {
                 self.try_lock(lock);
             }
-            let _ = Self { lock, ..self }.extend_lock(false);
+            let _ = self.extend_lock(false);
             if !waits || error.0 != EAGAIN {
                 return Err(error);
             }

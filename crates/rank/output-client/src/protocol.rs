@@ -131,7 +131,6 @@ pub enum LockCall {
     Extend {
         /// Whether the call waits for its lock.
         is_blocking: bool,
-        flock: FlockChange,
     },
     /// `F_GETLK` has found no conflict on a working copy. Answered with the type, start, length and
     /// process id of one on the published file, each a native `i64`, or else with [`Reply::Done`].
@@ -143,15 +142,6 @@ pub enum LockCall {
     Transfer(u32),
     /// A call that can wait has got an exclusive lock of any whole file, staged or not.
     ReportWait,
-}
-
-/// What a call has done to the `flock` of its descriptor.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum FlockChange {
-    Unchanged,
-    Release,
-    Shared,
-    Exclusive,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -14,7 +14,6 @@ mod proxy;
 mod recovery;
 mod retained;
 mod table;
-mod unlisted;
 mod waits;
 
 use std::fs::{self, File};
@@ -26,7 +25,7 @@ use std::time::Duration;
 
 use respare_output_client::file_lock::Lock;
 use respare_output_client::open_files::parse_path;
-use respare_output_client::protocol::{FlockChange, LockCall, Reply};
+use respare_output_client::protocol::{LockCall, Reply};
 use respare_publisher::directory::{LOCKS_DIRECTORY, find_metadata};
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result, refuse};
 use respare_publisher::name::OutputName;
@@ -37,7 +36,6 @@ use self::proxy::{Holder, Proxy};
 use self::retained::RetainedProxies;
 pub use self::table::LockTable;
 use self::table::{ProcessDescriptor, TableEntry, has_exited};
-use self::unlisted::UnlistedLocks;
 use crate::client::Client;
 use crate::listener::Call;
 use crate::workspace::{Entry, Layer, Workspace};
@@ -172,15 +170,12 @@ impl LockTable {
         let descriptor = ProcessDescriptor { process_id: call.process_id, number: number as i32 };
         let may_wait = call.arrival_time.elapsed() < RELEASE_TIMEOUT;
         self.lock_waits().set_generation_path(&workspace.root);
-        if let LockCall::Extend { flock, .. } = *lock_call {
-            self.record_flock(client, descriptor, flock);
-        }
         let result = match *lock_call {
             LockCall::Extend { .. } if self.is_restoring_image(client) => {
                 self.extend_restored_lock(workspace, client, call, descriptor)?;
                 Ok((Reply::Done, None))
             }
-            LockCall::Extend { is_blocking, .. } => {
+            LockCall::Extend { is_blocking } => {
                 let result = self.extend_locks(workspace, client, descriptor, may_wait);
                 if is_blocking && let Some(file_id) = descriptor.read_file_id() {
                     self.lock_entries()
@@ -210,32 +205,6 @@ impl LockTable {
             self.start_polling()?;
         }
         result
-    }
-
-    fn record_flock(&self, client: &Client, descriptor: ProcessDescriptor, change: FlockChange) {
-        let Some(file_id) = descriptor.read_file_id() else { return };
-        let mut entries = self.lock_entries();
-        match change {
-            FlockChange::Release => {
-                entries.entry(file_id).and_modify(|it| it.unlisted_locks.remove_lock(descriptor));
-            }
-            FlockChange::Shared | FlockChange::Exclusive
-                if UnlistedLocks::is_unlisted(descriptor) =>
-            {
-                let entry = entries.entry(file_id).or_default();
-                entry.descriptors.insert(descriptor);
-                entry
-                    .process_ids
-                    .extend(client.iterate_process_ids().chain([descriptor.process_id]));
-                let process_ids = entry.process_ids.iter().copied();
-                entry.unlisted_locks.add_lock(
-                    descriptor,
-                    change == FlockChange::Exclusive,
-                    process_ids,
-                );
-            }
-            _ => {}
-        }
     }
 
     /// Gives `target` the proxy of the exclusive lock of `source`, unless the process has only inherited that.
@@ -268,7 +237,7 @@ impl LockTable {
         entry.process_ids.extend(client.iterate_process_ids().chain([descriptor.process_id]));
         entry.rank_process_ids.extend(client.rank_process_id.filter(|id| !has_exited(id)));
         entry.update_locks(file_id);
-        let locks = entry.unlisted_locks.read_locks(descriptor);
+        let locks = descriptor.read_locks();
         if locks.is_empty() {
             return Ok(None);
         }

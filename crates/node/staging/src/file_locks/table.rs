@@ -23,7 +23,6 @@ use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use super::deferred::{DeferredRelease, EpochRequester, EpochRequests};
 use super::proxy::Proxy;
 use super::retained::RetainedProxies;
-use super::unlisted::UnlistedLocks;
 use super::waits::LockWaits;
 use crate::client::read_status_field;
 
@@ -82,7 +81,6 @@ pub struct TableEntry {
     pub rank_process_ids: BTreeSet<u32>,
     pub proxy: Option<Proxy>,
     pub release: DeferredRelease,
-    pub unlisted_locks: UnlistedLocks,
     /// Those whose locks have lasted until a rank's exit. They stay until its files are published.
     final_proxies: Vec<Proxy>,
 }
@@ -91,8 +89,7 @@ impl TableEntry {
     /// Gives the proxy the locks that the kernel lists, except those with a conflict. Returns whether there are any.
     pub fn update_locks(&mut self, file_id: FileId) -> bool {
         let is_open = |descriptor: &ProcessDescriptor| descriptor.read_file_id() == Some(file_id);
-        self.unlisted_locks.remove_closed_descriptors(file_id);
-        let read_locks = |descriptor| (descriptor, self.unlisted_locks.read_locks(descriptor));
+        let read_locks = |descriptor: ProcessDescriptor| (descriptor, descriptor.read_locks());
         let mut listings = Vec::from_iter(self.descriptors.iter().copied().map(read_locks));
         let has_closed_descriptor = !self.descriptors.iter().all(is_open);
         if has_closed_descriptor {
@@ -208,10 +205,9 @@ impl LockTable {
     /// Lists the working copies on which a local process holds an exclusive lock.
     pub fn list_locked_names(&self) -> BTreeSet<OutputName> {
         let entries = self.lock_entries();
-        let descriptors =
-            entries.values().flat_map(|entry| entry.descriptors.iter().map(move |&it| (entry, it)));
-        let find_name = |(entry, descriptor): (&TableEntry, ProcessDescriptor)| {
-            entry.unlisted_locks.read_locks(descriptor).iter().find(|lock| lock.is_exclusive)?;
+        let descriptors = entries.values().flat_map(|entry| &entry.descriptors);
+        let find_name = |descriptor: &ProcessDescriptor| {
+            descriptor.read_locks().iter().find(|lock| lock.is_exclusive)?;
             let path = fs::read_link(descriptor.get_link()).ok()?;
             OutputName::from_path(
                 &parse_path(path.as_os_str().as_encoded_bytes(), None, false)?.name,
