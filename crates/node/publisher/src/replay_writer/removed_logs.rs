@@ -6,13 +6,16 @@
 //! removed-logs/KEY/EPOCH    a link to the number of bytes that have gone with the old file
 //! ```
 
+use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use respare_types::Epoch;
 
 use crate::change_writer::ChangeWriter;
 use crate::directory::{OutputDirectory, find_metadata, read_number_marker};
-use crate::error::Result;
+use crate::error::{IoContext, IoTolerance, Result};
+use crate::extended_attributes::ExtendedAttributes;
+use crate::launch_record::read_umask;
 use crate::name::OutputName;
 use crate::order::History;
 use crate::publishing_lock::PublishingLock;
@@ -98,7 +101,16 @@ impl<'a> ChangeWriter<'a> {
             return Ok(false);
         };
         if step.version.is_final {
-            let kind = content.create_tail(offset)?;
+            let (mut kind, path) =
+                (content.create_tail(offset)?, self.directory.get_published_path(name));
+            let result = ExtendedAttributes::read(&path).tolerate(ErrorKind::NotFound);
+            let extended_attributes = result.context("inspect", &path)?;
+            // The ACL has gone with the old file, and its mask must not give the group more than a new file does.
+            if let (ChangeKind::Replace { attributes, .. }, None) =
+                (&mut kind, &extended_attributes)
+            {
+                attributes.mode &= !read_umask().unwrap_or(0o077);
+            }
             let empty_file =
                 self.directory.find_published_metadata(name)?.filter(|it| it.len() == 0);
             let revisions = empty_file.iter().map(Revision::from_metadata);
@@ -108,7 +120,10 @@ impl<'a> ChangeWriter<'a> {
             let mut history = History::default();
             // Another writer of the new file keeps its bytes.
             history.base_length = Some(0);
-            self.apply_change(&step.create_change(replay, kind, history))?;
+            self.apply_change(&Change {
+                extended_attributes,
+                ..step.create_change(replay, kind, history)
+            })?;
         }
         Ok(true)
     }
