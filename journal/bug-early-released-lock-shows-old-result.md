@@ -20,8 +20,6 @@ in each step then starved the others: three calls of `flock --wait 8` all timed 
 `listing-keeps-released-directory-lock` failed, and `lock-released-with-unpublished-half-of-update` hung. A lock through a
 read-only descriptor, as flock(1) takes it, is the process's own and cannot be deferred at all.
 
-A next holder that also writes is covered by bug-locked-counter-of-two-writers-ends-job.md.
-
 ## Cost
 
 None.

@@ -324,7 +324,6 @@ impl Workspace {
         published_epoch: Epoch,
         is_final: bool,
     ) -> Result<()> {
-        self.directory_changes.record_seal(epoch, published_epoch);
         let markers = self.held_directories.markers.extract_if(.., |it| it.0 < published_epoch);
         Vec::from_iter(markers).iter().try_for_each(|(_, path)| remove_file_if_present(path))?;
         if self.held_directories.by_id.is_empty() {

@@ -18,7 +18,6 @@ mod cache_entries;
 mod client;
 mod code_files;
 mod copied_links;
-mod directory_changes;
 mod directory_handles;
 mod directory_renames;
 mod directory_times;

@@ -317,14 +317,7 @@ impl Workspace {
         };
         let follows_staged_link = matches!(call, PathCall::ChangeAttributes { flags, .. } if flags & STAGED_DESCRIPTOR_FLAG != 0);
         let is_open = matches!(call, PathCall::Open { .. });
-        let is_directory_change = matches!(call, PathCall::ChangeDirectory { .. });
-        let usage = ComponentUse {
-            is_last: true,
-            is_change,
-            is_open,
-            is_directory_change,
-            follows_staged_link,
-        };
+        let usage = ComponentUse { is_last: true, is_change, is_open, follows_staged_link };
         let source = match call {
             PathCall::Rename { source, .. } | PathCall::Link { source, .. } => {
                 let follows_last_link = matches!(call, PathCall::Link { follows_source_link, .. } if *follows_source_link || source.path.ends_with(b"/"));
@@ -374,7 +367,6 @@ impl Workspace {
                 is_last,
                 is_change: usage.is_change,
                 is_open: usage.is_open,
-                is_directory_change: usage.is_directory_change,
                 follows_staged_link: usage.follows_staged_link
                     || has_followed_staged_link
                     || is_base_staged && program_path.is_relative()
@@ -414,11 +406,6 @@ impl Workspace {
                 }
                 _ if is_last || is_directory => Ok(None),
                 Some(_) => Err(refuse(libc::ENOTDIR)),
-                None if usage.is_directory_change
-                    && self.directory_changes.has_undone_call(name) =>
-                {
-                    Ok(None)
-                }
                 None => Err(refuse(libc::ENOENT)),
             }
         };
@@ -464,7 +451,6 @@ impl Workspace {
             is_last: true,
             is_change: true,
             is_open: false,
-            is_directory_change: false,
             follows_staged_link: true,
         };
         let location = match self.classify_path(path) {

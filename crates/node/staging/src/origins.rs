@@ -8,7 +8,6 @@
 //! | `origin` | An [`Origin`]. |
 //! | `discarded` | The published revision when the program last truncated, replaced or removed the file. |
 //! | `checksum` | That of the discarded revision, if the program has removed a small file, or has read it and then discarded it. |
-//! | `locked` | None. Since the last seal, the program has waited for a lock, read the file and rewritten it. |
 //! | `refreshed` | None. The copy has taken over an edit since it was last sealed. |
 //! | `observed` | The epoch of the origin, and the inode with which a call has found it published. |
 //! | `held` | None. A process held the copy open at the last seal. |
@@ -45,7 +44,6 @@ const MAX_CHECKSUM_BYTES: u64 = 64 << 10;
 /// Up to this length, a file that the program reads and then rewrites is checked for a lost update.
 const MAX_COUNTER_BYTES: u64 = 4 << 10;
 const MAX_READ_NAME_COUNT: usize = 65_536;
-const LOCKED_SUFFIX: &str = "locked";
 const REFRESHED_SUFFIX: &str = "refreshed";
 const OBSERVED_SUFFIX: &str = "observed";
 const HELD_SUFFIX: &str = "held";
@@ -230,30 +228,13 @@ impl Workspace {
 
     /// Records that the program can derive a new version of `name` from the content of `entry`.
     pub fn record_read(&mut self, name: &OutputName, entry: &Entry) {
-        let max_length = if self.has_awaited_lock { MAX_CHECKSUM_BYTES } else { MAX_COUNTER_BYTES };
         if entry.metadata.is_file()
-            && entry.metadata.len() <= max_length
+            && entry.metadata.len() <= MAX_COUNTER_BYTES
             && self.read_names.len() < MAX_READ_NAME_COUNT
             && !self.read_names.contains(name)
         {
             self.read_names.insert(name.clone());
         }
-    }
-
-    /// Fails if another process has updated `name`, which the program has read and rewritten after waiting for a lock.
-    /// That process has read the old content too, so only a rollback gives both updates an order.
-    pub fn check_locked_update(&self, name: &OutputName, published: &Entry) -> Result<()> {
-        let length = published.metadata.len();
-        if published.layer == Layer::Published
-            && (1..=MAX_CHECKSUM_BYTES).contains(&length)
-            && self.read_text_marker(name, LOCKED_SUFFIX)?.is_some()
-            && self.find_edit(name)?.is_some()
-            && let Some(checksum) = compute_prefix_checksum(published, length)
-            && self.read_text_marker(name, CHECKSUM_SUFFIX)? != Some(checksum)
-        {
-            return Err(report_concurrent_update(published));
-        }
-        Ok(())
     }
 
     /// Fails if another process has given the `published` file the content of the rewritten working `copy`, and the
@@ -282,9 +263,6 @@ impl Workspace {
     pub fn record_discard(&self, name: &OutputName, event: NameEvent) -> Result<()> {
         if !matches!(event, NameEvent::Rewrite | NameEvent::Replace | NameEvent::Remove) {
             return Ok(());
-        }
-        if event != NameEvent::Remove && self.has_awaited_lock && self.read_names.contains(name) {
-            self.create_marker(&self.get_marker_path(name, LOCKED_SUFFIX), FLAG_VALUE)?;
         }
         let Some(entry) = self.find_published(name)?.filter(|entry| entry.metadata.is_file())
         else {
@@ -321,9 +299,6 @@ impl Workspace {
             base = self.find_published(name)?.map(|entry| Revision::from_metadata(&entry.metadata));
         }
         let discarded = self.take_text_marker(name, DISCARDED_SUFFIX)?;
-        if matches!(kind, ChangeKind::Replace { .. } | ChangeKind::Remove { .. }) {
-            self.take_text_marker(name, LOCKED_SUFFIX)?;
-        }
         let mut origin =
             Origin { epoch, revision: Revision::from_change(kind), ..previous.unwrap_or_default() };
         origin.is_removed = matches!(kind, ChangeKind::Remove { .. });
@@ -700,9 +675,7 @@ impl Workspace {
             let is_read = is_read && !is_original_empty;
             // The program could write what it reads now to a new version, which would lack the edit.
             return match original.filter(|original| is_read && original.layer == Layer::Published) {
-                Some(original) => self
-                    .check_locked_update(name, &original)
-                    .and(Err(report_conflict(&original.path))),
+                Some(original) => Err(report_conflict(&original.path)),
                 None => Ok(false),
             };
         }
@@ -786,7 +759,6 @@ impl Workspace {
     pub fn remove_origin(&self, name: &OutputName) -> Result<()> {
         self.take_text_marker(name, DISCARDED_SUFFIX)?;
         self.take_text_marker(name, CHECKSUM_SUFFIX)?;
-        self.take_text_marker(name, LOCKED_SUFFIX)?;
         let Some(origin) = self.read_origin(name)? else { return Ok(()) };
         self.take_text_marker(name, OBSERVED_SUFFIX)?;
         if origin.inode != 0 {

@@ -48,7 +48,6 @@ pub struct ComponentUse {
     pub is_last: bool,
     pub is_change: bool,
     pub is_open: bool,
-    pub is_directory_change: bool,
     /// Whether a link among the program's own files has led here.
     pub follows_staged_link: bool,
 }

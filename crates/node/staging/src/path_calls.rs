@@ -169,10 +169,6 @@ impl Workspace {
             (PathCall::MakeDirectory { .. }, _) => {
                 self.create_exclusive_entry(name, true).map(reply_with_path)
             }
-            (PathCall::ChangeDirectory { .. }, None) => {
-                let new_name = self.find_repeated_directory(name)?.ok_or(refuse(libc::ENOENT))?;
-                self.enter_directory(name, &new_name)
-            }
             (_, None) => Err(refuse(libc::ENOENT)),
             (PathCall::ChangeExtendedAttribute { .. }, Some(_)) => Err(refuse(libc::ENOTSUP)),
             (PathCall::ChangeAttributes { flags, .. }, Some(entry)) => {
@@ -189,7 +185,8 @@ impl Workspace {
                 Ok(Reply::Done)
             }
             (PathCall::ChangeDirectory { .. }, Some(entry)) if entry.metadata.is_dir() => {
-                self.enter_directory(name, name)
+                let path = self.choose_current_directory(name)?;
+                self.record_held_directory(&path, name).map(|()| reply_with_path(path))
             }
             (_, Some(_)) if name.is_root() && !name.is_outside() => {
                 let reply = self.inspect_launch_attributes(is_in_output_directory)?;
@@ -442,13 +439,6 @@ impl Workspace {
             self.remove_directory_times(name)?;
         }
         Ok(())
-    }
-
-    /// Answers a `chdir` to `name` with the directory `entered_name`.
-    fn enter_directory(&mut self, name: &OutputName, entered_name: &OutputName) -> Result<Reply> {
-        let path = self.choose_current_directory(entered_name)?;
-        self.record_held_directory(&path, entered_name)?;
-        self.record_directory_change(name, entered_name).map(|()| reply_with_path(path))
     }
 
     /// Prefers the input directory, where calls that are not forwarded, such as `exec`, also work.

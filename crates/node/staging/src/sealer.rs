@@ -235,7 +235,6 @@ impl Sealer {
                     if let Some(published) = published.filter(|_| kind.is_some() && is_published) {
                         workspace.check_simultaneous_edit(name, &entry, &published)?;
                         if history.is_replaced {
-                            workspace.check_locked_update(name, &published)?;
                             workspace.check_equal_update(name, &entry, &published)?;
                         }
                     }

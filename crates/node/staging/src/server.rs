@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use respare_output_client::open_files::parse_path;
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL};
-use respare_output_client::protocol::{LockCall, Operation, PathCall, Reply};
+use respare_output_client::protocol::{Operation, PathCall, Reply};
 use respare_publisher::claim::save_unpublished_log;
 use respare_publisher::directory::OutputDirectory;
 use respare_publisher::error::{IoContext, OutputError, Result, refuse};
@@ -280,15 +280,11 @@ impl Server {
                     tracing::debug!("{error}");
                 }
                 let resumed_epoch = plan.resume.map_or(Epoch(0), |resume| resume.epoch);
-                let directory_changes = old_timeline
-                    .as_mut()
-                    .map(|old| old.workspace.directory_changes.roll_back_to(resumed_epoch));
-                let mut workspace = self.create_workspace(
+                let workspace = self.create_workspace(
                     plan.generation,
                     plan.worker_index,
                     plan.shared_file_system,
                 );
-                workspace.directory_changes = directory_changes.unwrap_or_default();
                 let sender = self.sender.clone();
                 self.file_locks.start_generation(
                     plan.resume.map_or(0..0, |_| ranks.clone()),
@@ -625,7 +621,6 @@ impl Server {
         let resumed_seal = resumed_seal.zip(timeline.resumed_epoch).filter(|_| is_current);
         let workspace = old_workspace.as_mut().unwrap_or(&mut timeline.workspace);
         workspace.journal_writer.process_id = call.process_id;
-        workspace.directory_changes.rank = (!is_reinitializing).then_some(client.rank);
         workspace.initialization.select_view(Some((client, call.process_id)));
         // The holder of an old generation's lock may be dead.
         let refuse_old_lock = |error| match error {
@@ -728,10 +723,6 @@ impl Server {
             }
             Operation::FindHeldPath { path, inode } => {
                 Reply::Path(workspace.find_held_path(path, *inode)?)
-            }
-            Operation::Lock { call: LockCall::ReportWait, .. } => {
-                workspace.has_awaited_lock = true;
-                Reply::Done
             }
             Operation::Lock { .. } if !is_current => return Err(refuse(libc::ESTALE)),
             Operation::Lock { descriptor, call: lock_call } => {

@@ -347,7 +347,6 @@ impl Timeline {
             Action::Finish(round) => {
                 self.workspace.release_directory_handles(clients)?;
                 self.workspace.read_names.clear();
-                self.workspace.has_awaited_lock = false;
                 self.has_superseded_predecessors = true;
                 self.changed_blocks = Some(ChangedBlocks::new());
                 if let Round::Seal(epoch) = round {

@@ -51,7 +51,6 @@ use respare_types::{Epoch, Generation};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use crate::directory_changes::DirectoryChanges;
 use crate::directory_handles::DirectoryHandles;
 use crate::held_directories::HeldDirectories;
 use crate::histories::Histories;
@@ -119,11 +118,8 @@ pub struct Workspace {
     pub accesses: BTreeMap<OutputName, Access>,
     /// The small published files that local processes have opened for reading since the last seal.
     pub read_names: HashSet<OutputName>,
-    /// Whether one of them has waited for an exclusive lock of a whole file since then.
-    pub has_awaited_lock: bool,
     /// The directories for which this worker has called `record_input_directory`.
     pub recorded_input_directories: BTreeSet<OutputName>,
-    pub directory_changes: DirectoryChanges,
     pub histories: Histories,
     pub journal_writer: JournalWriter,
     pub initialization: Initialization,
@@ -167,12 +163,10 @@ impl Workspace {
             is_shared_file_system,
             accesses: BTreeMap::new(),
             read_names: HashSet::new(),
-            has_awaited_lock: false,
             recorded_input_directories: BTreeSet::new(),
             held_orphans: BTreeSet::new(),
             removed_links: Vec::new(),
             changed_link_groups: Mutex::default(),
-            directory_changes: DirectoryChanges::default(),
             histories: Histories::default(),
             journal_writer: JournalWriter::default(),
             initialization: Initialization::default(),

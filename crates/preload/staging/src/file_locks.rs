@@ -34,7 +34,6 @@ enum LockCall {
     Test,
     ResolveConflict,
     Transfer,
-    ReportWait,
 }
 
 /// The variants of `LockKind` in `file_lock.rs`.
@@ -256,22 +255,10 @@ impl LockRequest {
     fn change_lock(self, waits: bool) -> Result<()> {
         let _errno = SavedErrno::save();
         if is_in_staging(self.descriptor) {
-            self.lock_staged_file(waits)?;
+            self.lock_staged_file(waits)
         } else {
-            self.lock_other_file(waits)?;
+            self.lock_other_file(waits)
         }
-        if waits && self.get_type() == F_WRLCK && self.lock.l_len == 0 && has_agent() {
-            self.report_wait();
-        }
-        Ok(())
-    }
-
-    #[inline(never)]
-    fn report_wait(&self) {
-        let _call = ForwardedCall::begin();
-        // An error says that this generation has ended.
-        let _ =
-            Message::new().send_lock_call(&[self.descriptor as u64, LockCall::ReportWait as u64]);
     }
 
     /// Returns a conflicting lock, or one of the type `F_UNLCK`.

@@ -140,8 +140,6 @@ pub enum LockCall {
     ResolveConflict(Lock),
     /// [`Self::Extend`] for a private view, which is about to replace the locked listing with this descriptor.
     Transfer(u32),
-    /// A call that can wait has got an exclusive lock of any whole file, staged or not.
-    ReportWait,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -192,7 +192,6 @@ impl LockTable {
                 self.start_polling()?;
                 result.map(|name| (Reply::Done, name))
             }
-            LockCall::ReportWait => Ok((Reply::Done, None)),
             LockCall::Test(lock) => Ok((self.test_lock(workspace, descriptor, lock)?, None)),
             LockCall::ResolveConflict(lock) => {
                 Ok((resolve_conflict(workspace, descriptor, lock, may_wait)?, None))
