@@ -1,3 +1,5 @@
+import os
+
 from compile_and_compare import *
 
 SIZES = {"edited": 2 << 20, "touched": 2 << 20, "removed": 2 << 20, "uncopied": 300 << 20}
@@ -14,6 +16,10 @@ for variant in ("image-append", "image-edit", "regions-append", "regions-edit"):
             file.truncate(size)
     job = start_job(variant, ["bash", "-c", SCRIPT, "wrapper", models[snapshot]], ["--snapshot", snapshot], rank_count=1, gate_steps=[150])
     require_precondition(job.wait_for_saved_step(1), job.get_stderr_tail())
+    if snapshot == "regions":
+        # A thread reads the uncopied input after the first cut, and a later seal stores its checksum.
+        has_checksum = job.wait_until(lambda path=directory: any(name.endswith(".checksum") for _, _, names in os.walk(path) for name in names))
+        require_precondition(has_checksum, job.get_stderr_tail())
     (directory / "edited").write_text("2")
     (directory / "touched").touch()
     (directory / "removed").unlink()

@@ -68,13 +68,15 @@ fn abort_fails_the_job(family: Family) -> Result<()> {
 }
 
 fn wrong_kind_fails_the_job(family: Family) -> Result<()> {
-    let (_workspace, mut command) = create_job(family)?;
+    let (workspace, mut command) = create_job(family)?;
     let wrong_kind = if family == Family::Mpich { "pmix" } else { "pmi" };
     let result = command.clone().with_option("--mpi", wrong_kind).run(TIMEOUT)?;
     check_failure(&result, 2, "contradicts")?;
 
     // Behind a wrapper the library is unknown, and each rank starts as a world of one.
-    command.program.insert(0, "env".into());
+    // Open MPI 4 fails to start if another such rank removes their common session directory.
+    let script = r#"OMPI_MCA_orte_tmpdir_base=$(mktemp -d) exec "$@""#;
+    command.program.insert(0, workspace.write_script(script)?.into());
     let result = command.with_option("--mpi", "none").run(TIMEOUT)?;
     check_failure(&result, 1, "MPI_COMM_WORLD has this process as rank 0 of 1")
 }
