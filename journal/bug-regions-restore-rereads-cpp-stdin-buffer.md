@@ -14,15 +14,11 @@ No system call and no public list shows the buffers of C++ or Python.
 
 ## Fix
 
-A `filebuf` of libstdc++ opens a stdio stream, and refills its own buffer by a `read` of 8,191 bytes on that stream's descriptor.
-For the job's stdin, the staging library shortens that call to one byte (`descriptors/stdin.rs`). A step's read then moves the
-kernel's position, and the audit stops the job, as the manual says. A stream that only the initialization reads still works. One
-line or one token per call would miss a step that reads less.
-
-Cost, counted: with regions, one system call per byte that C++ reads from `/dev/stdin`.
-
-Left: a stdin that is still a pipe when the rank starts, and [Python](bug-regions-restore-rereads-python-stdin-buffer.md).
+Open; an attempt was undone. A `filebuf` of libstdc++ refills its buffer by a `read` of 8,191 bytes on the descriptor of a stdio stream.
+For the job's stdin, the staging library shortened that call to one byte, so that a step's read moved the kernel's position, and the audit stopped the job.
+The case passed, but [`readsome` then gave one byte](bug-regions-cpp-readsome-returns-one-byte.md), a wrong result without any fault, and parsing
+was 15 times slower. The first refill comes before anything shows whether the stream will stay open. One line or one token per call would miss a step that reads less.
 
 ## Test
 
-Case `regions-restore-rereads-cpp-stdin-buffer`.
+Case `regions-restore-rereads-cpp-stdin-buffer`, which is expected to fail.

@@ -14,7 +14,7 @@ No system call shows how much of its buffers Python has consumed.
 
 ## Fix
 
-Open. [The fix for C++](bug-regions-restore-rereads-cpp-stdin-buffer.md) was built and does not reach this case: Python's refill
+Open. [The attempt for C++](bug-regions-restore-rereads-cpp-stdin-buffer.md), since undone, did not reach this case: Python's refill
 is the same call as `os.read`, which must not be shortened.
 
 ## Test

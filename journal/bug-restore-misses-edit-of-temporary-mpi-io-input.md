@@ -14,7 +14,8 @@ After a restore the program reads the new version of a replaced input, with stat
 
 ## Fix
 
-A file of up to 16 MiB is hashed whole. Cost: each rank reads such a file at each `MPI_File_open`; not measured.
+A file of up to 16 MiB is hashed whole. Cost: each rank reads such a file at `MPI_File_open`, up to
+[64 MiB in all](bug-mpi-io-open-rereads-temporary-input.md).
 
 Left: [larger files](bug-restore-misses-edit-of-large-temporary-mpi-io-input.md).
 

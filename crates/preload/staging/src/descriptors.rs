@@ -88,7 +88,6 @@ pub(crate) fn move_locked_listing(descriptor: c_int, path: &CStr, staged_id: Fil
 /// Call it after an open of `path` or of the path in `message` has returned `descriptor`, which can be -1.
 pub(crate) fn track_open(descriptor: c_int, message: &Message, path: &CStr) {
     identity::keep_identity(descriptor, message.get_payload().map(|_| message.identity.id));
-    stdin::forget_stream(descriptor);
     if !stdin::share_position(descriptor, path) && message.is_input && descriptor >= 0 {
         // If this fails, the agent still notices a change at the next cut.
         let _ =
@@ -101,7 +100,6 @@ pub(crate) fn track_duplicate(descriptor: c_int, duplicate: c_int) -> c_int {
     // After vfork, this changes the state of the parent's descriptor, which may need the watch.
     reads::watch_reads(duplicate, true);
     stdin::note_duplicate(descriptor);
-    stdin::forget_stream(duplicate);
     appends::record_duplicate(duplicate);
     identity::copy_identity(descriptor, duplicate);
     duplicate
@@ -160,7 +158,6 @@ pub(crate) fn close_file(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_
         }
         result
     }
-    stdin::forget_stream(descriptor);
     let close = || {
         appends::record_close(descriptor);
         close()

@@ -11,7 +11,6 @@ use crate::Opaque;
 use crate::agent::{CallKind, Message, forward_call};
 use crate::buffers::allocate_path;
 use crate::call_state::ForwardedCall;
-use crate::descriptors::stdin;
 use crate::environment::{LAUNCH_DIRECTORY, OUTPUT_DIRECTORY};
 use crate::kernel::{self, NANOSECONDS_PER_SECOND};
 use crate::locations::split_staging_path;
@@ -169,7 +168,7 @@ pub(crate) fn read_watched<T>(descriptor: c_int, read: impl FnOnce() -> T) -> T 
 
 interpose! {
     fn read(file: c_int, bytes: Opaque, size: usize) -> isize =
-        |next| read_watched(file, || next(file, bytes, stdin::limit_read_size(file, size)));
+        |next| read_watched(file, || next(file, bytes, size));
     fn __read_chk(file: c_int, bytes: Opaque, size: usize, capacity: usize) -> isize =
         |next| read_watched(file, || next(file, bytes, size, capacity));
     fn pread | pread64(file: c_int, bytes: Opaque, size: usize, offset: off_t) -> isize =

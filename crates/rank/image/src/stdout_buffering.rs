@@ -87,9 +87,11 @@ fn has_mpich_library() -> bool {
 
 /// Returns the value that the `mpiexec` of the MPICH family gives the unset variable `name`. The agent cannot
 /// set it, since a wrapper script hides the library, and Open MPI's `mpiexec` leaves gfortran's units buffered.
+/// So does `srun`, for whose tasks the ranks of a Slurm job stand.
 pub(crate) fn find_hydra_default(name: &CStr) -> Option<&'static CStr> {
     let is_set = name == c"GFORTRAN_UNBUFFERED_PRECONNECTED"
         && std::env::var_os(PMI_SERVER).is_some()
+        && std::env::var_os("SLURM_JOB_ID").is_none()
         && has_mpich_library();
     is_set.then_some(c"y")
 }

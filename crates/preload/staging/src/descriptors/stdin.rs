@@ -2,7 +2,6 @@
 //! does for the pipe of `mpiexec`, so it returns a duplicate.
 
 use core::ffi::{CStr, c_int};
-use core::sync::atomic::AtomicI32;
 use core::sync::atomic::Ordering::Relaxed;
 
 use libc::STDIN_FILENO;
@@ -12,12 +11,6 @@ use crate::file_locks::replace_locked_descriptor;
 use crate::kernel::{self, OwnedDescriptor};
 use crate::process_links::parse_descriptor_link;
 use crate::reads::HAS_USED_STDIN;
-
-/// The size with which a `filebuf` of libstdc++ refills its default buffer.
-const FILEBUF_READ_BYTES: usize = libc::BUFSIZ as usize - 1;
-
-/// The descriptor of the latest stream that has opened the job's stdin, or -1.
-static STREAM_DESCRIPTOR: AtomicI32 = AtomicI32::new(-1);
 
 pub(super) fn note_duplicate(descriptor: c_int) {
     if descriptor == STDIN_FILENO {
@@ -70,27 +63,6 @@ pub(crate) fn keep_position<T>(descriptor: c_int, path: &CStr, reopen: impl FnOn
         let _ = replace_locked_descriptor(descriptor, duplicate.get_number());
     }
     result
-}
-
-/// Call it after `fopen` of `path` has returned a stream with `descriptor`.
-pub(crate) fn note_stream(descriptor: c_int, path: &CStr) {
-    let _errno = SavedErrno::save();
-    if descriptor >= 0 && find_linked_stdin(path).is_some() {
-        STREAM_DESCRIPTOR.store(descriptor, Relaxed);
-    }
-}
-
-/// Returns the size for a `read` of `size` bytes. No call shows how much of its buffer a `filebuf` has consumed, so it
-/// gets the job's stdin byte by byte, and the audit of regions sees its reads at the kernel's position. Only a
-/// `filebuf` refills with `read` on the descriptor of a stream.
-pub(crate) fn limit_read_size(descriptor: c_int, size: usize) -> usize {
-    let is_refill = size == FILEBUF_READ_BYTES && descriptor == STREAM_DESCRIPTOR.load(Relaxed);
-    if is_refill { 1 } else { size }
-}
-
-/// Call it before `descriptor` is closed or replaced.
-pub(super) fn forget_stream(descriptor: c_int) {
-    let _ = STREAM_DESCRIPTOR.compare_exchange(descriptor, -1, Relaxed, Relaxed);
 }
 
 export! {

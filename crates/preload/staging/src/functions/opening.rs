@@ -115,9 +115,7 @@ interpose! {
         |next| stage_call(PathCall::CREATE_FILE, path, |path| next(path, mode));
     fn fopen | fopen64(path: Text, mode: Text) -> *mut FILE = |next| {
         let flags = parse_stream_mode(CStr::from_ptr(mode));
-        let stream = open_file(AT_FDCWD, path, flags, |path| next(path, mode));
-        stdin::note_stream(stream.get_descriptor(), borrow_text(path).unwrap_or_default());
-        stream
+        open_file(AT_FDCWD, path, flags, |path| next(path, mode))
     };
     fn freopen | freopen64(path: Text, mode: Text, stream: *mut FILE) -> *mut FILE = |next| {
         let flags = parse_stream_mode(CStr::from_ptr(mode));

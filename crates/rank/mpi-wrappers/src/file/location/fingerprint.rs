@@ -4,6 +4,8 @@ use std::ffi::{CStr, OsStr};
 use std::hash::{DefaultHasher, Hasher};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::{read_status, read_version};
 use crate::function::call_lower_symbol;
@@ -11,11 +13,14 @@ use crate::function::call_lower_symbol;
 const BLOCK_BYTES: usize = 4096;
 /// Each rank reads this much of a file at most, at each `MPI_File_open`.
 const MAX_WHOLE_BYTES: usize = 16 << 20;
-/// A larger file is sampled at this many evenly spaced offsets.
+/// What remains of the bytes that a rank hashes whole. A program can open its input again in each step.
+static REMAINING_WHOLE_BYTES: AtomicUsize = AtomicUsize::new(4 * MAX_WHOLE_BYTES);
+/// Any other file is sampled at this many evenly spaced offsets.
 const BLOCK_COUNT: usize = 64;
 
 pub struct Fingerprint {
     length: usize,
+    is_whole: bool,
     hash: u64,
     /// The result of [`read_version`] for the file that has `hash`.
     version: Option<[i64; 3]>,
@@ -28,14 +33,14 @@ fn is_temporary(path: &CStr) -> bool {
 }
 
 /// Samples the first `length` bytes of `path`. Returns `None` if it has fewer.
-fn compute_hash(path: &CStr, length: usize) -> Option<u64> {
+fn compute_hash(path: &CStr, length: usize, is_whole: bool) -> Option<u64> {
     let flags = (libc::O_RDONLY | libc::O_CLOEXEC | libc::O_NONBLOCK) as usize;
     // SAFETY: `path` is a C string.
     let descriptor =
         unsafe { call_lower_symbol(c"open", [path.as_ptr() as usize, flags, 0, 0]) }? as i32;
     let descriptor = usize::try_from(descriptor).ok()?;
     // Blocks of this size leave no gap.
-    let whole_bytes = if length <= MAX_WHOLE_BYTES { length.div_ceil(BLOCK_COUNT) } else { 0 };
+    let whole_bytes = if is_whole { length.div_ceil(BLOCK_COUNT) } else { 0 };
     let block_bytes = BLOCK_BYTES.max(whole_bytes).min(length);
     let (mut hasher, mut block) = (DefaultHasher::new(), vec![0_u8; block_bytes]);
     let last_offset = length - block.len();
@@ -60,7 +65,11 @@ impl Fingerprint {
         let is_file = status.st_mode & libc::S_IFMT == libc::S_IFREG;
         let length = (is_file && status.st_size > 0).then_some(status.st_size as usize)?;
         let version = read_version(path);
-        Some(Self { length, hash: compute_hash(path, length)?, version })
+        let is_whole = length <= MAX_WHOLE_BYTES
+            && REMAINING_WHOLE_BYTES
+                .fetch_update(Relaxed, Relaxed, |bytes| bytes.checked_sub(length))
+                .is_ok();
+        Some(Self { length, is_whole, hash: compute_hash(path, length, is_whole)?, version })
     }
 
     /// Returns whether no process has written the file at `path` since this fingerprint was read.
@@ -70,7 +79,7 @@ impl Fingerprint {
 
     /// Returns whether the file at `path` starts with the same content. It can be another host's copy.
     pub fn matches(&self, path: &CStr) -> bool {
-        self.is_current(path) || compute_hash(path, self.length) == Some(self.hash)
+        self.is_current(path) || compute_hash(path, self.length, self.is_whole) == Some(self.hash)
     }
 
     /// Call it once a restore has opened the matching file `path`.
