@@ -9,7 +9,11 @@ int main(int argc, char **argv) {
     restore_model();
     MPI_Win_allocate(sizeof(int), sizeof(int), MPI_INFO_NULL, MPI_COMM_WORLD, &slot, &window);
     MPI_Comm_group(MPI_COMM_WORLD, &world);
+#ifdef USES_EXCLUSION
+    MPI_Group_excl(world, 1, &rank, &peer);
+#else
     MPI_Group_incl(world, 1, &(int){1 - rank}, &peer);
+#endif
     if (rank == 0) {
         MPI_Win_start(peer, 0, window);
         MPI_Put(&rank_count, 1, MPI_INT, 1, 0, 1, MPI_INT, window);

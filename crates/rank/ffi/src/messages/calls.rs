@@ -66,6 +66,11 @@ pub(super) enum Operation {
     },
     Abort,
     Finalize,
+    /// Has the size as its second argument, or else the members of the communicator in its first.
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
+    CreateGroup {
+        get_communicator_size: Option<Query>,
+    },
     OpenEpoch {
         is_exposure: bool,
     },
@@ -151,7 +156,7 @@ pub(crate) fn is_standard_library(function_address: usize) -> bool {
     path.to_string_lossy().rsplit('/').next().is_some_and(|name| name.starts_with("libmpi_abi"))
 }
 
-type Query = unsafe extern "C" fn(usize, &mut c_int) -> c_int;
+pub(super) type Query = unsafe extern "C" fn(usize, &mut c_int) -> c_int;
 type StatusQuery = unsafe extern "C" fn(usize, &mut c_int, usize) -> c_int;
 
 /// An executable contains only the functions of a static MPI that it calls.
@@ -222,6 +227,11 @@ impl Library {
         let (abi, world) =
             open_mpi_world.map_or((MPICH_ABI, MPICH_COMM_WORLD), |world| (OPEN_MPI_ABI, world));
         Self::find(abi, world, find_function).is_some_and(|library| LIBRARY.set(library).is_ok())
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    pub fn has_group_functions() -> bool {
+        LIBRARY.get().is_some_and(|library| library.groups.is_some())
     }
 
     /// A program that uses only MPI's sessions has no world, which the lists of members need.
@@ -583,6 +593,20 @@ impl Call {
             OpenEpoch { is_exposure } if let Some(groups) = self.library.find_groups() => {
                 let peers = groups.list_world_ranks(self.get_handle(0));
                 lock_ledger().window_epochs.insert((self.get_handle(2), is_exposure), peers);
+            }
+            CreateGroup { get_communicator_size } => {
+                let mut size = self.arguments[1] as c_int;
+                if let Some(get_size) = get_communicator_size {
+                    // SAFETY: MPI has just accepted this communicator.
+                    unsafe { get_size(self.arguments[0], &mut size) };
+                }
+                lock_ledger().group_sizes.insert(self.read_handle(self.last, 0), size as usize);
+            }
+            // Without the group functions every process counts as rank 0, so only the totals are compared.
+            OpenEpoch { is_exposure } => {
+                let mut ledger = lock_ledger();
+                let size = ledger.group_sizes.get(&self.get_handle(0)).copied().unwrap_or(0);
+                ledger.window_epochs.insert((self.get_handle(2), is_exposure), vec![0; size]);
             }
             CloseEpoch { is_exposure, flag } if self.is_flag_set(flag) => {
                 let rank = self.library.find_groups().map_or(0, GroupFunctions::get_world_rank);

@@ -72,6 +72,34 @@ macro_rules! list_hooks {
     };
 }
 
+/// Returns the hooks that record the size of each group. It returns none if the executable cannot query the size of a
+/// communicator, or contains another function that creates a group.
+#[cfg(target_arch = "x86_64")]
+pub(super) fn create_group_size_hooks() -> Vec<Hook> {
+    fn find_size_query() -> Option<super::calls::Query> {
+        let address = get_linked_address!("PMPI_Comm_size");
+        // SAFETY: the address is 0, or that of a function which takes a handle and a pointer to the result.
+        unsafe { std::mem::transmute::<usize, Option<super::calls::Query>>(address) }
+    }
+    macro_rules! list_addresses {
+        ($($name:literal)*) => { [$(get_linked_address!($name)),*] };
+    }
+    let other_constructors = list_addresses!(
+        "PMPI_Group_excl" "PMPI_Group_range_incl" "PMPI_Group_range_excl" "PMPI_Group_union"
+        "PMPI_Group_intersection" "PMPI_Group_difference" "PMPI_Group_from_session_pset"
+        "PMPI_Comm_remote_group" "PMPI_Win_get_group" "PMPI_File_get_group"
+    );
+    if find_size_query().is_none() || other_constructors.iter().any(|&address| address != 0) {
+        return Vec::new();
+    }
+    vec![
+        list_hooks!(@ linked "PMPI_" Group_incl "" (parent size ranks result)
+            Operation::CreateGroup { get_communicator_size: None }),
+        list_hooks!(@ linked "PMPI_" Comm_group "" (communicator result)
+            Operation::CreateGroup { get_communicator_size: find_size_query() }),
+    ]
+}
+
 /// Returns the hooks by their names.
 pub(super) fn create_hooks() -> BTreeMap<&'static str, Hook> {
     use Operation::*;

@@ -66,6 +66,8 @@ pub(super) struct Ledger {
     pub communicators: BTreeMap<usize, Communicator>,
     /// The peers, as world ranks, by the window and by whether the epoch is one of exposure.
     pub window_epochs: BTreeMap<(usize, bool), Vec<u32>>,
+    /// By the handle. It is empty unless a static MPI lacks the functions that translate a group.
+    pub group_sizes: BTreeMap<usize, usize>,
     /// By the `key` of [`Self::add_communicator_of_members`].
     creation_counts: BTreeMap<u64, u64>,
     request_count: u64,
@@ -79,6 +81,7 @@ pub(super) fn lock_ledger() -> MutexGuard<'static, Ledger> {
         window_accesses: BTreeSet::new(),
         communicators: BTreeMap::new(),
         window_epochs: BTreeMap::new(),
+        group_sizes: BTreeMap::new(),
         creation_counts: BTreeMap::new(),
         request_count: 0,
     });

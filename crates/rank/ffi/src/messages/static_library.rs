@@ -7,7 +7,7 @@ use std::io;
 
 use super::calls::Library;
 use super::entries::patch_entries;
-use super::hooks::{create_hooks, get_linked_address};
+use super::hooks::{create_group_size_hooks, create_hooks, get_linked_address};
 use super::imports::find_object_path;
 
 fn is_in_executable(address: usize) -> bool {
@@ -45,7 +45,10 @@ pub(super) fn hook_library() -> io::Result<()> {
     if !Library::identify_static(open_mpi_world, find_function) {
         return Ok(());
     }
-    let hooks = create_hooks();
+    let mut hooks = Vec::from_iter(create_hooks().into_values());
+    if open_mpi_world.is_none() && !Library::has_group_functions() {
+        hooks.extend(create_group_size_hooks());
+    }
     // The library's own calls cannot be told from the program's by their address.
-    patch_entries(hooks.values().filter(|hook| is_in_executable(hook.entry)), 0..0)
+    patch_entries(hooks.iter().filter(|hook| is_in_executable(hook.entry)), 0..0)
 }
