@@ -14,9 +14,13 @@ That limit tags a rank's processes. Without staging only the preloaded library k
 
 ## Fix
 
-Open; nothing was built. That option has no seccomp filter; see [the parent
-bug](bug-unlimit-hides-unstaged-background-process.md).
+Tags are even, and without staging the hard limit is the tag plus 1. Readers ignore the lowest bit, so a raised soft limit still has the tag. The hard limit cannot be the tag
+itself, since that marks the processes of a program with regions.
+
+Cost: with that option, a static program that asks for more than the hard limit gets `EPERM`, and tags have one bit less.
+
+Left: [a lower limit, or root](bug-static-lower-limit-hides-background-process.md).
 
 ## Test
 
-Case `static-unlimit-hides-background-process`, which is expected to fail.
+Case `static-unlimit-hides-background-process`.

@@ -3,7 +3,7 @@
 //! Each launch gets a tag, stored as the soft `RLIMIT_LOCKS`, which Linux has ignored since 2.4.25.
 //! Descendants inherit it. Unlike a parent pid it survives the death of the parent, and unlike the
 //! environment it is not memory, so a restored image does not replace it with an older one.
-//! The seccomp filter of staging keeps a process from changing it.
+//! The seccomp filter of staging keeps a process from changing it; without staging, the hard limit does.
 
 #[cfg(target_arch = "x86_64")]
 mod interrupted_calls;
@@ -12,6 +12,7 @@ use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use respare_rank_ipc::RankIdentity;
+use respare_rank_ipc::process_tree::regions::extract_tag;
 use rustix::process::{Pid, Resource, Rlimit, Signal, getpgrp, getrlimit, kill_process};
 
 /// Bounds the scans against descendants that keep forking.
@@ -22,7 +23,14 @@ pub(crate) fn compute_tag(socket_name: &str, identity: RankIdentity) -> Rlimit {
     let key = (socket_name, identity.rank, identity.launch_generation);
     let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
     let maximum = getrlimit(Resource::Locks).maximum;
-    Rlimit { current: Some(hash % maximum.unwrap_or(i64::MAX as u64).max(1)), maximum }
+    let tag_count = (maximum.unwrap_or(i64::MAX as u64) / 2).max(1);
+    Rlimit { current: Some(hash % tag_count * 2), maximum }
+}
+
+/// Lowers the hard limit of `tag`, a result of [`compute_tag`], to the largest value that has the same tag.
+pub(crate) fn lower_hard_limit(tag: Rlimit) -> Rlimit {
+    let maximum = tag.current.map(|current| (current + 1).min(tag.maximum.unwrap_or(u64::MAX)));
+    Rlimit { maximum, ..tag }
 }
 
 /// Kills every process that has the tag of one of `identities`.
@@ -95,7 +103,7 @@ fn read_tag(pid: Pid) -> Option<u64> {
     let result = unsafe {
         libc::prlimit(pid.as_raw_pid(), libc::RLIMIT_LOCKS, std::ptr::null(), &mut limit)
     };
-    (result == 0).then_some(limit.rlim_cur)
+    (result == 0).then_some(extract_tag(limit.rlim_cur))
 }
 
 #[cfg(test)]

@@ -15,7 +15,7 @@ use tokio::net::unix::pipe;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-use crate::descendants::compute_tag;
+use crate::descendants::{compute_tag, lower_hard_limit};
 use crate::event_loop::{Context, Input, ProcessInput};
 use crate::generation::Worker;
 use crate::rank::{LocalRank, RankProcess};
@@ -153,7 +153,9 @@ fn build_command(
     child.stdin = Some(File::open("/dev/null")?.into());
     child.niceness = config.rank_niceness;
     child.oom_score_adjustment = crate::budget::choose_rank_oom_adjustment();
-    child.limits.push((Resource::Locks, compute_tag(&context.socket_name, identity)));
+    let tag = compute_tag(&context.socket_name, identity);
+    let has_filter = config.launch_directory.is_some();
+    child.limits.push((Resource::Locks, if has_filter { tag } else { lower_hard_limit(tag) }));
     child.limits.extend(respare_shard::get_original_limits());
     if let current @ Some(_) = config.open_file_limit {
         child.limits.push((Resource::Nofile, Rlimit { current, ..getrlimit(Resource::Nofile) }));

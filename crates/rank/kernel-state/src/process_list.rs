@@ -7,6 +7,7 @@ use std::io;
 use respare_image_abi::system_call::{get_process_id, read_file_version, read_limit};
 use respare_output_client::open_files::strip_deleted_suffix;
 use respare_rank_ipc::process_tree::ProcessLaunch;
+use respare_rank_ipc::process_tree::regions::extract_tag;
 
 use crate::proc_file::{ProcFile, list_numbers, list_process_ids};
 
@@ -96,7 +97,7 @@ pub fn has_signal_handler(process_id: i32, signal: i32) -> io::Result<bool> {
 
 /// Returns the value of `RLIMIT_LOCKS`, with which the agent tags a rank and its descendants.
 fn read_tag(process_id: i32) -> io::Result<u64> {
-    read_limit(process_id, libc::RLIMIT_LOCKS).map(|[soft_limit, _]| soft_limit)
+    read_limit(process_id, libc::RLIMIT_LOCKS).map(|[soft_limit, _]| extract_tag(soft_limit))
 }
 
 /// Without the seccomp filter, a process can raise the limit to that of every unrelated process.
@@ -104,7 +105,9 @@ fn read_own_tag() -> io::Result<u64> {
     let message = "the rank's command has reset RLIMIT_LOCKS, which identifies its processes; \
                    remove `unlimit` or `ulimit -x`, or --no-stage-relative-paths";
     let tag = read_tag(0)?;
-    (tag != libc::RLIM_INFINITY).then_some(tag).ok_or_else(|| io::Error::other(message))
+    (tag != extract_tag(libc::RLIM_INFINITY))
+        .then_some(tag)
+        .ok_or_else(|| io::Error::other(message))
 }
 
 /// Returns whether `process_id` belongs to the caller's launch.

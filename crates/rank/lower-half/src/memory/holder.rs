@@ -12,7 +12,7 @@ use respare_image_abi::PAGE_BYTES;
 use respare_image_abi::system_call::{check_result, invoke, read_limit};
 use respare_image_abi::vdso::VdsoMappings;
 use respare_kernel_state::HOLDER_NAME;
-use respare_rank_ipc::process_tree::regions::TAG_RESOURCE;
+use respare_rank_ipc::process_tree::regions::{TAG_RESOURCE, extract_tag};
 
 use super::subtract_ranges;
 
@@ -90,9 +90,10 @@ fn round_to_pages(start: usize, length: usize) -> Range<usize> {
 /// closes the socket after a failure.
 pub(crate) fn start_holder(socket: OwnedFd, mut ranges: Vec<Range<usize>>) -> io::Result<()> {
     let agent_id = rustix::net::sockopt::socket_peercred(&socket)?.pid.as_raw_pid() as usize;
-    // A program that links the rank library has lowered the hard limit to its tag. Otherwise no tag equals it.
+    // The hard limit has the launch's tag without staging, or in a program that links the rank library. Otherwise it has none.
     let [tag, hard_limit] = read_limit(0, libc::RLIMIT_LOCKS)?;
-    let tag_limits = [if tag == hard_limit { 0 } else { hard_limit }, hard_limit];
+    let has_tag = extract_tag(tag) == extract_tag(hard_limit);
+    let tag_limits = [if has_tag { 0 } else { hard_limit }, hard_limit];
     let mut name = [0; _];
     name[..HOLDER_NAME.len()].copy_from_slice(HOLDER_NAME.as_bytes());
     let data = CallData { name, root_path: *b"/\0", tag_limits };

@@ -88,7 +88,13 @@ pub enum TreeReply {
 /// kernel ignores. The filter discards any other change of that limit.
 pub const TAG_RESOURCE: usize = 0x9e5b_a7e1 << 32 | libc::RLIMIT_LOCKS as usize;
 
-/// Returns the soft and the hard `RLIMIT_LOCKS`. The soft one is the tag of a launch.
+/// Returns the tag of a launch in a soft `RLIMIT_LOCKS`. Tags are even. Without the filter the hard limit is the tag
+/// plus 1, so a process that raises its soft limit keeps the tag.
+pub fn extract_tag(soft_limit: u64) -> u64 {
+    soft_limit & !1
+}
+
+/// Returns the soft and the hard `RLIMIT_LOCKS`.
 fn read_lock_limit(process_id: i32) -> io::Result<libc::rlimit> {
     let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
     // SAFETY: the call sets no limit, and writes only `limit`.
@@ -100,7 +106,7 @@ fn read_lock_limit(process_id: i32) -> io::Result<libc::rlimit> {
 
 /// Marks the caller and its future descendants, by lowering the hard limit that Linux ignores to the tag.
 pub fn mark_program_process() -> io::Result<()> {
-    let limits = [read_lock_limit(0)?.rlim_cur; 2];
+    let limits = [extract_tag(read_lock_limit(0)?.rlim_cur); 2];
     // SAFETY: the kernel only reads `limits`.
     match unsafe { libc::syscall(libc::SYS_prlimit64, 0, TAG_RESOURCE, &limits, 0_usize) } {
         0 => Ok(()),
@@ -111,6 +117,7 @@ pub fn mark_program_process() -> io::Result<()> {
 /// Returns whether `process_id`, or the caller for 0, is or descends from a program that links the rank library.
 pub fn is_program_process(process_id: i32) -> bool {
     read_lock_limit(process_id).is_ok_and(|limit| {
-        limit.rlim_cur == limit.rlim_max && limit.rlim_cur != libc::RLIM_INFINITY
+        extract_tag(limit.rlim_cur) == limit.rlim_max
+            && limit.rlim_max != extract_tag(libc::RLIM_INFINITY)
     })
 }
