@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use respare_types::environment::Environment;
+use respare_types::locality::RankLocalities;
 use respare_types::ranks::CheckpointMode;
 use respare_types::{JobId, LaunchId, Layout, NodeId, Peer};
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,8 @@ pub struct JobConfig {
     /// The variables that describe this host's processor to MPI, which may differ between nodes. They decide
     /// the order of reductions, so all ranks get those of the job state, which are the bootstrap node's.
     pub processor_variables: Vec<(String, String)>,
+    /// Likewise the bootstrap node's, since they decide the groups of `MPI_Comm_split_type`.
+    pub rank_localities: RankLocalities,
     /// It may differ between nodes too. The job state has the bootstrap node's.
     pub environment: Arc<Environment>,
 }

@@ -7,6 +7,7 @@ pub mod event;
 mod identifiers;
 pub mod interval;
 mod layout;
+pub mod locality;
 pub mod pacing;
 pub mod pieces;
 pub mod ranks;

@@ -404,6 +404,7 @@ fn generate_job(random: &mut Rng, layout: Layout) -> JobConfig {
         min_extra_node_count: 0,
         stop_signal: None,
         processor_variables: Vec::new(),
+        rank_localities: Default::default(),
         environment: Default::default(),
     };
     JobConfig { start_timeout: job.unrecoverable_timeout, ..job }

@@ -240,6 +240,7 @@ impl<'a> Components<'a> {
         let supervisor_niceness = get_background_niceness(&config.resources);
         let mut mpi = config.mpi.clone();
         mpi.processor_variables.clone_from(&state.config.processor_variables);
+        mpi.rank_localities.clone_from(&state.config.rank_localities);
         let supervisor_config = SupervisorConfig {
             layout: config.job.layout,
             job: state.job,

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use respare_net::exchange::{Bytes, Exchange};
+use respare_types::locality::RankLocalities;
 use respare_types::ranks::{ProgramEnding, RankFailure, RankFailureKind};
 use respare_types::{Layout, Rank};
 
@@ -44,6 +45,7 @@ pub(crate) struct GenerationContext {
     pub application_ends: Vec<u32>,
     pub interface: Option<String>,
     pub processor_variables: Vec<(String, String)>,
+    pub rank_localities: RankLocalities,
     pub is_oversubscribed: bool,
     pub exchange: Exchange,
     pub directory: PathBuf,

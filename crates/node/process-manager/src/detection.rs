@@ -85,6 +85,9 @@ pub struct MpiSettings {
     /// The variables that describe the processor to Intel MPI. They decide the order of reductions, so
     /// they must be equal in every generation.
     pub processor_variables: Vec<(String, String)>,
+    /// They come from the job state, and are no part of the program's description.
+    #[serde(skip)]
+    pub rank_localities: respare_types::locality::RankLocalities,
     /// The changes with which `launcher` runs, since it passes its environment on to the ranks.
     pub launcher_environment_changes: respare_types::environment::EnvironmentChanges,
     /// `None` if only a running rank can show which library it loads.

@@ -99,6 +99,7 @@ impl ProcessManager {
                 .collect(),
             interface: settings.interface.clone(),
             processor_variables: settings.processor_variables.clone(),
+            rank_localities: settings.rank_localities.clone(),
             is_oversubscribed: config.is_oversubscribed,
             fence: Fence::new(config.job, config.ram_directory, path.clone()),
             exchange,

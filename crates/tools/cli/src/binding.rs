@@ -1,10 +1,13 @@
 //! Binds the ranks of a node to its CPUs. Memory follows, because Linux allocates a page on the NUMA
 //! node of the CPU that touches it first.
 
+mod locality;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use respare_types::locality::RankLocalities;
 use respare_types::{Layout, Rank};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -63,6 +66,13 @@ impl RankBindings {
         let (first_rank, cpu_sets) =
             self.groups.iter().rfind(|(first_rank, _)| *first_rank <= rank)?;
         ((rank - first_rank) as usize).checked_rem(cpu_sets.len()).map(|index| cpu_sets[index])
+    }
+
+    pub fn describe_localities(&self) -> RankLocalities {
+        let groups = self.groups.iter().map(|(first_rank, cpu_sets)| {
+            (*first_rank, cpu_sets.iter().map(locality::format_locality).collect())
+        });
+        RankLocalities { groups: groups.collect() }
     }
 
     /// Returns the NUMA node of each local rank of the group with the most ranks on a node.

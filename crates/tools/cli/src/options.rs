@@ -387,6 +387,7 @@ impl JobOptions {
             min_extra_node_count: self.min_extra_nodes,
             stop_signal: self.stop_signal,
             processor_variables: Vec::new(),
+            rank_localities: Default::default(),
             environment: Default::default(),
         }
     }

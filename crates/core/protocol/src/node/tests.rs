@@ -62,6 +62,7 @@ fn create_config() -> NodeConfig {
             min_extra_node_count: 0,
             stop_signal: None,
             processor_variables: Vec::new(),
+            rank_localities: Default::default(),
             environment: Default::default(),
         },
         fingerprint: Fingerprint::default(),

@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use respare_net::frame::{read_chunked, write_chunked};
 use respare_preload::PreloadLibrary;
+use respare_types::locality::RankLocalities;
 use respare_types::{Layout, Rank};
 use serde::{Deserialize, Serialize};
 use tokio::io::unix::AsyncFd;
@@ -41,6 +42,7 @@ pub(crate) struct Setup {
     pub layout: Layout,
     pub application_ends: Vec<u32>,
     pub worker_index: u32,
+    pub rank_localities: RankLocalities,
 }
 
 /// Holds an error message.
@@ -103,6 +105,7 @@ impl ServerProcess {
             layout: context.layout,
             application_ends: context.application_ends.clone(),
             worker_index: context.exchange.get_worker_index(),
+            rank_localities: context.rank_localities.clone(),
         };
         write_chunked(&mut stream, &setup).await?;
         let result: SetupResult = read_chunked(&mut stream).await?;

@@ -98,7 +98,7 @@ fn describe_rank(setup: &Setup, rank: u32) -> (&'static str, Attribute) {
     use Attribute::{Rank, Text, U16, U32};
     let worker_index = setup.layout.get_worker_index(respare_types::Rank(rank));
     let local_rank = (rank - setup.layout.get_worker_ranks(worker_index).start) as u16;
-    let attributes = vec![
+    let mut attributes = vec![
         ("pmix.rank", Rank(rank)),
         ("pmix.appnum", U32(find_application_index(&setup.application_ends, rank) as u32)),
         ("pmix.hname", Text(get_node_name(worker_index))),
@@ -106,6 +106,11 @@ fn describe_rank(setup: &Setup, rank: u32) -> (&'static str, Attribute) {
         ("pmix.lrank", U16(local_rank)),
         ("pmix.nrank", U16(local_rank)),
     ];
+    if worker_index == setup.worker_index
+        && let Some(locality) = setup.rank_localities.get_locality(respare_types::Rank(rank))
+    {
+        attributes.push(("pmix.locstr", Text(locality.to_owned())));
+    }
     ("pmix.pdata", Attribute::Array(attributes))
 }
 
@@ -151,9 +156,14 @@ fn start_library(
         ("pmix.nsdir", Text(directory)),
         ("pmix.tdir.rmclean", Attribute::Bool(true)),
     ];
-    match setup.application_ends.len() {
-        0 | 1 => attributes.push(("pmix.appnum", U32(0))),
-        _ => attributes.extend((0..layout.rank_count).map(|rank| describe_rank(setup, rank))),
+    let has_one_application = setup.application_ends.len() <= 1;
+    if has_one_application {
+        attributes.push(("pmix.appnum", U32(0)));
+    }
+    let is_bound =
+        setup.rank_localities.get_locality(respare_types::Rank(local_ranks.start)).is_some();
+    if is_bound || !has_one_application {
+        attributes.extend((0..layout.rank_count).map(|rank| describe_rank(setup, rank)));
     }
     library.register_namespace(namespace, local_ranks.len(), &attributes)?;
     local_ranks.clone().try_for_each(|rank| library.register_client(namespace, rank))?;
@@ -176,6 +186,7 @@ mod tests {
             layout,
             application_ends: vec![layout.rank_count / 2, layout.rank_count],
             worker_index: layout.get_worker_count() - 1,
+            rank_localities: Default::default(),
         };
         let (sender, _upcalls) = mpsc::unbounded_channel();
         assert!(start_library(&setup, sender).unwrap().ip().is_loopback());

@@ -202,6 +202,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     };
     let mut config = options.create_agent_config(settings, reporter.clone())?;
     config.rank_numa_nodes = bindings.list_numa_nodes();
+    config.job.rank_localities = bindings.describe_localities();
     let configure_stdin = config.configure_rank.take();
     config.configure_rank = Some(Arc::new(move |rank, child| {
         configure_stdin.iter().for_each(|configure| configure(rank, child));
