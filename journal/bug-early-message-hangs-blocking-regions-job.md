@@ -17,8 +17,9 @@ its regions are the snapshot. The first call is held until all ranks have reache
 
 ## Fix
 
-Open; nothing was built. It needs a cut that only collects the counts and holds no rank, which is a new kind of epoch in the
-protocol.
+Open; an attempt was undone. After a missed deadline the coordinator chose the mode as for `auto`, and the case then ended with the right error after 22 s. But that overrides
+`--checkpoint-mode blocking` after any slow epoch, and changes nothing where the memory requires that mode. With a redirected stdout the job still missed every deadline.
+It needs a cut that only collects the counts and holds no rank, which is a new kind of epoch in the protocol. That was not built.
 
 ## Test
 

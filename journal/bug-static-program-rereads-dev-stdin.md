@@ -14,8 +14,9 @@ Stdin is a file, and only the preloaded library turns that open into a duplicate
 
 ## Fix
 
-Open; nothing was built. A pipe would refuse the static programs that read `/dev/stdin` once, since nothing shows whether they
-have a buffer of descriptor 0.
+Open; an attempt was undone. It gave a static executable a pipe, and the case passed. But a static program that reads `/dev/stdin` once and leaves descriptor 0 open,
+which works with the file, then ended with "rank 0 has a position in stdin". Without the preloaded library nothing shows whether it has a buffer of descriptor 0, and accepting
+the position would repeat such a buffer's records after a restore.
 
 ## Test
 
