@@ -26,10 +26,11 @@ const MAX_HANDLE_BYTES: usize = 128;
 pub struct InodeId {
     pub number: u64,
     /// Of the creation time, or else of the file handle.
-    checksum: u64,
+    pub checksum: u64,
 }
 
-fn read_file_handle(path: &Path) -> io::Result<Vec<u8>> {
+/// Does not follow a symbolic link at `path`.
+pub fn read_file_handle(path: &Path) -> io::Result<Vec<u8>> {
     /// The kernel's `struct file_handle`.
     #[repr(C)]
     struct Handle {

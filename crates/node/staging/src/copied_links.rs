@@ -12,7 +12,6 @@
 //! ```
 
 mod holders;
-mod open_readers;
 mod unprotected_sources;
 mod unstaged_members;
 
@@ -205,7 +204,6 @@ impl Workspace {
         if read_marker(&marks.join(member.file.get_marker_name()))?.is_some() {
             self.mark_writable(&member.group, file)?;
         }
-        self.copy_reader_marker(member, file)?;
         self.add_member_marker(&member.group, file)?;
         // An unstaged member must be the holder, and a staged one needs the working copy.
         if file.layer.is_some() != member.file.layer.is_some() {
@@ -444,7 +442,6 @@ impl Workspace {
                 )?;
             }
         }
-        self.record_open_readers(member, flags)?;
         if is_write_open(flags) { self.mark_writable(&member.group, &member.file) } else { Ok(()) }
     }
 
@@ -476,7 +473,6 @@ impl Workspace {
     /// group gets the working copy, or else the seals watch it.
     fn release_member(&mut self, member: &Member) -> Result<()> {
         let NamedFile { name, layer, path, .. } = &member.file;
-        self.check_removed_reader(member)?;
         // A seal has checked the program's own writes, so any other change is another process's.
         if layer.is_some_and(|layer| layer != Layer::Staged) {
             return Ok(());
@@ -507,8 +503,9 @@ impl Workspace {
             // The transfer would publish an input that the program has only read.
             let is_output = other.file.layer == Some(Layer::Staged)
                 || self.is_own_output(&other.file.to_entry())?;
+            // The name that gets the copy counts as open, which would refuse a write to a third name.
             if layer.is_some()
-                && (is_writable || is_holder || is_output)
+                && (is_writable || is_holder || is_output && others.len() == 1)
                 && self.transfer_open_copy(member, other)?
             {
                 // Without a holder, the descriptors of the remaining names are those of any two members.

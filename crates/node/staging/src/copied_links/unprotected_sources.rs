@@ -1,5 +1,5 @@
-//! Passes the writes to a file in an unprotected directory, a *source*, on to the staged links that the program has
-//! made of it. No rollback undoes those writes and other processes can make them, so a source is no member of the
+//! Passes the writes to a file in an unprotected directory or a cache, a *source*, on to the staged links that the program has
+//! made of it. Other processes can make those writes, so a source is no member of the
 //! group, and is not compared with it. A link that is open, or that has a change of its own, is skipped.
 //!
 //! ```text
@@ -13,11 +13,14 @@
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
+use respare_coding::compute_checksum;
 use respare_output_client::protocol::PathCall;
 use respare_publisher::directory::{
     find_metadata, list_directory, read_marker, remove_file_if_present,
 };
+use respare_publisher::directory_inodes::read_file_handle;
 use respare_publisher::error::{OutputError, Result};
 
 use super::holders::{format_state, have_equal_content, repeat_while_locked};
@@ -26,6 +29,7 @@ use crate::hard_links::is_file_change;
 use crate::held_orphans::is_open_for_writing;
 use crate::location::{LocatedCall, Location};
 use crate::name_locks::hold_name_lock;
+use crate::temporary::{find_temporary_path, is_restored_file};
 use crate::workspace::Workspace;
 
 const SOURCES_DIRECTORY: &str = "sources";
@@ -49,9 +53,16 @@ fn is_outdated(group: &Path, link: &NamedFile, source: &NamedFile) -> Result<boo
     Ok(value.is_some_and(|value| value != format_change_time(source)))
 }
 
-/// An unreachable file has no writes to follow.
+/// An unreachable file has no writes to follow. Nor has one that cannot be told from a later file with its inode
+/// number: the links are copies, so they do not keep that number in use.
 fn find_unprotected_file(path: &Path) -> Option<NamedFile> {
-    NamedFile::from_unstaged_path(path, path.symlink_metadata().ok()?)
+    let file = NamedFile::from_unstaged_path(path, path.symlink_metadata().ok()?)?;
+    // libfuse's handles are valid only on one host. Two files can have one birth time, within a tick of the clock.
+    let is_on_fuse = rustix::fs::statfs(path).ok()?.f_type == libc::FUSE_SUPER_MAGIC;
+    match read_file_handle(path).ok().filter(|_| !is_on_fuse) {
+        Some(handle) => Some(NamedFile { id: file.id ^ compute_checksum(&handle), ..file }),
+        None => file.metadata.created().is_ok_and(|time| time > UNIX_EPOCH).then_some(file),
+    }
 }
 
 impl Workspace {
@@ -63,11 +74,14 @@ impl Workspace {
         Ok(find_metadata(&self.get_copied_links_path().join(SOURCES_DIRECTORY))?.is_some())
     }
 
-    /// Returns the regular file at `location`, if that is in a directory that the user has exempted.
+    /// Returns the regular file at `location`, if that is in a cache or in a directory that the user has exempted.
     fn find_exempt_file(&self, location: &Location) -> Option<NamedFile> {
         let directories = &self.unstaged_directories;
         let path = directories.find_user_path(location)?;
-        directories.find_saved_path(location).is_none().then(|| find_unprotected_file(path))?
+        let is_in_cache = directories.caches.iter().any(|cache| path.starts_with(cache));
+        (directories.find_saved_path(location).is_none()
+            || is_in_cache && find_temporary_path(location).is_none())
+        .then(|| find_unprotected_file(path))?
     }
 
     fn find_source(&self, id: &Path) -> Result<Option<NamedFile>> {
@@ -184,9 +198,16 @@ impl Workspace {
         may_use_files: bool,
     ) -> Result<()> {
         let is_name_change = matches!(call, PathCall::Rename { .. } | PathCall::RemoveFile { .. });
-        if !is_name_change && is_file_change(call) != Some(true) {
+        // The file that a restore replaces can be older than its links.
+        let is_restore = source.as_ref().is_some_and(
+            |it| matches!(&it.location, Location::Unstaged(path, _) if is_restored_file(path)),
+        );
+        if is_restore || !is_name_change && is_file_change(call) != Some(true) {
             return Ok(());
         }
+        let get_path = |location| self.unstaged_directories.find_user_path(location);
+        let is_renamed_to_itself =
+            source.as_ref().is_some_and(|it| get_path(&it.location) == get_path(&target.location));
         let moved = source.iter().map(|it| (&it.location, Some(&target.location)));
         for (location, new_location) in moved.chain([(&target.location, None)]) {
             let Some(file) = self.find_exempt_file(location) else { continue };
@@ -203,6 +224,9 @@ impl Workspace {
                 self.update_source_groups(&id, &file)?;
                 if let Some(Location::Unstaged(path, _)) = new_location {
                     self.swap_marker(&path_marker, path)?;
+                } else if file.metadata.nlink() == 1 && !is_renamed_to_itself {
+                    let markers = list_directory(&self.get_source_directory(&id))?;
+                    markers.iter().try_for_each(|marker| remove_file_if_present(marker))?;
                 }
             }
         }
