@@ -171,6 +171,14 @@ fn is_overwrite_open(call: &PathCall) -> bool {
         && is_write_open(flags as i32))
 }
 
+/// Returns whether no MPI makes `call` on the root of a session. Such a root is a directory, a socket, a segment,
+/// which needs read access for its mapping, or a contact file of PMIx.
+fn is_foreign_to_mpi(call: &PathCall) -> bool {
+    let PathCall::Open { path, flags, .. } = call else { return false };
+    let name = path.path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+    *flags as i32 & libc::O_ACCMODE == libc::O_WRONLY && !name.starts_with(b"pmix")
+}
+
 impl TemporaryPaths {
     pub fn is_empty(&self) -> bool {
         self.changes.is_empty()
@@ -233,6 +241,14 @@ impl TemporaryPaths {
         {
             let undo_log = self.undo_log.as_ref().filter(|_| is_reordered_entry(target));
             undo_log.map_or(Ok(()), |log| log.add_reordered_entry(source, target))?;
+            return Ok(false);
+        }
+        // This call fails with `ENOTDIR`. The entries of `source` would be recorded through the link.
+        if let (PathCall::Rename { flags, .. }, Some(source), Some(target)) = (call, source, target)
+            && flags & libc::RENAME_EXCHANGE == 0
+            && target.is_symlink()
+            && source.symlink_metadata().is_ok_and(|entry| entry.is_dir())
+        {
             return Ok(false);
         }
         // No image would overwrite the change, and this rank is about to be killed.
@@ -362,6 +378,7 @@ impl TemporaryPaths {
             |maps: Vec<u8>| !iterate_entries(&maps).any(|it| is_mpi_library(it.get_path()));
         // No MPI appends to the root of a session.
         is_append_open(call)
+            || is_foreign_to_mpi(call)
             || self.is_imaged && self.is_rank_call
             || (self.is_imaged || self.may_use_images && matches!(call, PathCall::Open { .. }))
                 && fs::read(format!("/proc/{process_id}/maps")).is_ok_and(lacks_mpi)

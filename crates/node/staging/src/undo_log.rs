@@ -28,6 +28,7 @@ use respare_coding::compute_checksum;
 use respare_output_client::private_directories::create_private_directories;
 use respare_output_client::protocol::RESTORED_FILE_PREFIX;
 use respare_publisher::directory::{OWNER_PERMISSIONS, generate_unique_name};
+use respare_publisher::directory_inodes::InodeId;
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
 use respare_publisher::nfs;
 use respare_publisher::other_writers::has_writer;
@@ -53,6 +54,7 @@ use crate::readers::compare_content;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(1);
 const HUGE_PAGE_LOG_ROOT: &str = "/dev/shm";
+const RAMFS_MAGIC: u32 = 0x8584_58f6;
 const LINK_PREFIX: &str = "root";
 
 #[derive(Serialize, Deserialize)]
@@ -541,10 +543,18 @@ fn persist_entry(
     }
 }
 
-/// Returns `None` without a birth time, which tells the directory from a later one with its inode number.
-fn read_parent_id(path: &Path) -> Option<(u64, SystemTime)> {
-    let parent = path.parent()?.metadata().ok()?;
-    Some((parent.ino(), parent.created().ok().filter(|&it| it > SystemTime::UNIX_EPOCH)?))
+/// Returns the inode number of the directory of `path`, and a value that tells it from a later one with that number.
+fn read_parent_id(path: &Path) -> Option<(u64, u64)> {
+    // The last component of a path is not followed for a file handle.
+    let path = path.parent()?.join(".");
+    let parent = path.metadata().ok()?;
+    if parent.created().is_ok_and(|time| time == SystemTime::UNIX_EPOCH) {
+        return None;
+    }
+    // ramfs has neither birth times nor file handles, but takes its inode numbers from a counter.
+    let is_on_ramfs = || rustix::fs::statfs(&path).is_ok_and(|it| it.f_type as u32 == RAMFS_MAGIC);
+    let checksum = InodeId::read(&path, &parent).map(|id| id.checksum);
+    Some((parent.ino(), checksum.or_else(|| is_on_ramfs().then_some(0))?))
 }
 
 /// Returns whether `path` leads into the directory that it was in when its entry was made.
