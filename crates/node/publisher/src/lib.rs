@@ -73,6 +73,7 @@ pub mod publisher;
 pub mod publishing_lock;
 pub mod recent_stdout;
 pub mod record;
+mod record_refresh;
 pub mod remote;
 mod rename_records;
 mod renamed_directories;

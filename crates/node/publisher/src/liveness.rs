@@ -29,6 +29,7 @@ use crate::file_system::is_shareable;
 use crate::nfs;
 use crate::plans::PLANS_DIRECTORY;
 use crate::plans::unconfirmed::commit_unconfirmed_epochs;
+use crate::record_refresh::start_record_refresh;
 use crate::voter_addresses::has_live_voters;
 
 /// The time that the agents of a command get to exit after it was killed.
@@ -48,6 +49,8 @@ pub struct JobLock {
     file: Option<Arc<File>>,
     /// The heartbeat thread ends with it.
     _sender: mpsc::Sender<()>,
+    /// So does the thread that refreshes the job's records.
+    _refresh_sender: mpsc::Sender<()>,
 }
 
 pub(crate) fn get_lock_path(path: &Path, job_id: JobId) -> PathBuf {
@@ -170,7 +173,13 @@ impl JobLock {
             let result = thread::Builder::new().name("heartbeat".into()).spawn(send_heartbeats);
             result.context("start the heartbeat of", &lock_path)?;
         }
-        Ok(Self { file: is_locked.then_some(file), _sender: sender })
+        let refresh_sender = start_record_refresh(OutputDirectory::new(path, job_id), lock_path)
+            .context("start the refresh of the records in", path)?;
+        Ok(Self {
+            file: is_locked.then_some(file),
+            _sender: sender,
+            _refresh_sender: refresh_sender,
+        })
     }
 }
 
