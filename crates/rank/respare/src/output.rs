@@ -12,7 +12,9 @@ use respare_output_client::name::check_output_name;
 use crate::append_siblings::PrivateAppends;
 use crate::protected::ProtectedRank;
 use crate::shared_appends::{SharedAppends, append_and_remove};
-use crate::shared_creations::{SharedCreations, is_unsupported, truncate_older_file};
+use crate::shared_creations::{
+    SharedCreations, has_early_request, is_unsupported, truncate_older_file,
+};
 use crate::{Error, Result};
 
 const APPEND_ACTION: &str = "append to an output file";
@@ -84,6 +86,10 @@ impl UnprotectedOutput {
     }
 
     fn close_directories(self) -> Result<()> {
+        // `finish` has counted one more call.
+        let (last_call, (_, rank_count)) =
+            (self.call_count - 1, self.mpi_membership.unwrap_or((0, 1)));
+        self.shared_creations.record_last_creations(last_call, rank_count);
         let result = self.shared_appends.into_iter().try_for_each(SharedAppends::close);
         result
             .and_then(|()| self.shared_creations.close())
@@ -108,7 +114,7 @@ impl UnprotectedOutput {
             let result = match (self.is_mpi_active, self.mpi_membership) {
                 (true, _) => Some(creations.remove_older_file(name, call)),
                 (false, Some(_)) => Some(creations.truncate_after_finalization(name, call)),
-                (false, None) => None,
+                (false, None) => has_early_request(name, call)?.then_some(Ok(())),
             };
             match result.filter(|result| !result.as_ref().is_err_and(is_unsupported)) {
                 Some(result) => result?,

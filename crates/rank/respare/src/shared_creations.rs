@@ -3,6 +3,9 @@
 //! The length of `.respare-create/KEY` is 1 more than the last checkpoint call for which a rank has. Without MPI,
 //! a rank can exit before another one starts, so the file itself records that call and its run. Without
 //! `flock` or extended attributes, the file `.respare-created-KEY` beside it does, and stays.
+//!
+//! The length of `.respare-create/ranks-RUN` counts the ranks that have opened the directory while MPI was active. If
+//! that is not all, another can still ask after `MPI_Finalize`, so the files of the last step get the attribute too.
 
 mod run_identity;
 
@@ -15,7 +18,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use respare_coding::compute_checksum;
-use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, setxattr};
 
 use self::run_identity::find_run_id;
 use crate::shared_directory::SharedDirectory;
@@ -37,6 +40,30 @@ fn is_truncated(recorded: Creation, requested: Creation) -> bool {
 pub fn is_unsupported(error: &io::Error) -> bool {
     use libc::{EACCES, ENOLCK, ENOSYS, ENOTSUP, EPERM, EROFS};
     matches!(error.raw_os_error(), Some(ENOSYS | ENOLCK | EACCES | EROFS | ENOTSUP | EPERM))
+}
+
+fn get_marker_path(directory: &Path, name: &Path) -> io::Result<PathBuf> {
+    let key = compute_checksum(std::path::absolute(name)?.as_os_str().as_bytes());
+    Ok(directory.join(key.to_string()))
+}
+
+fn get_rank_count_path(directory: &Path, run_id: u64) -> PathBuf {
+    directory.join(format!("ranks-{run_id:016x}"))
+}
+
+/// Returns whether a rank of this run that has not exited yet has asked for `name` since checkpoint call number `call`,
+/// while MPI was active.
+pub fn has_early_request(name: &Path, call: u64) -> io::Result<bool> {
+    let Some(run_id) = find_run_id() else { return Ok(false) };
+    // An open makes an NFS client read the current length.
+    let read_length = |path| match File::open(path).and_then(|file| file.metadata()) {
+        Err(error) if error.kind() == ErrorKind::NotFound || is_unsupported(&error) => Ok(0),
+        Err(error) if error.kind() == ErrorKind::StaleNetworkFileHandle => Ok(0),
+        result => result.map(|file| file.len()),
+    };
+    let directory = Path::new(DIRECTORY_NAME);
+    Ok(read_length(get_rank_count_path(directory, run_id))? > 0
+        && read_length(get_marker_path(directory, name)?)? > call)
 }
 
 /// Truncates `name`, unless a rank of this run has asked for it since checkpoint call number `call`, or the
@@ -100,6 +127,9 @@ pub(crate) struct SharedCreations {
     directories: Vec<SharedDirectory>,
     /// Those among them that it has opened while MPI was active, and so before any rank could exit.
     early_paths: Vec<PathBuf>,
+    /// The absolute names whose older files it has removed since its last such checkpoint call, each with that
+    /// call and its directory.
+    removals: Vec<(PathBuf, u64, PathBuf)>,
 }
 
 impl SharedCreations {
@@ -114,9 +144,8 @@ impl SharedCreations {
         if self.directories.iter().all(|directory| directory.path != path) {
             self.directories.push(SharedDirectory::open(&path)?);
         }
-        let name = std::path::absolute(name)?;
-        let key = compute_checksum(name.as_os_str().as_bytes());
-        let marker = File::options().append(true).create(true).open(path.join(key.to_string()))?;
+        let marker =
+            File::options().append(true).create(true).open(get_marker_path(&path, name)?)?;
         marker.lock()?;
         if marker.metadata()?.len() > call {
             return Ok(());
@@ -128,15 +157,52 @@ impl SharedCreations {
     /// Removes `name`, unless a rank has asked for it since checkpoint call number `call`.
     pub fn remove_older_file(&mut self, name: &Path, call: u64) -> io::Result<()> {
         let path = std::path::absolute(DIRECTORY_NAME)?;
-        if !self.early_paths.contains(&path) {
-            self.early_paths.push(path);
+        let is_first_request = !self.early_paths.contains(&path);
+        if is_first_request {
+            self.early_paths.push(path.clone());
         }
-        // A link keeps its target, as it does under an agent.
-        self.run_once(name, call, || match fs::canonicalize(name) {
-            Ok(target) if target.is_file() => fs::remove_file(target),
-            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-            _ => Ok(()),
-        })
+        let mut is_removed = false;
+        self.run_once(name, call, || {
+            is_removed = true;
+            // A link keeps its target, as it does under an agent.
+            match fs::canonicalize(name) {
+                Ok(target) if target.is_file() => fs::remove_file(target),
+                Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+                _ => Ok(()),
+            }
+        })?;
+        if is_first_request && let Some(run_id) = find_run_id() {
+            let count_path = get_rank_count_path(&path, run_id);
+            let counter = File::options().append(true).create(true).open(count_path)?;
+            counter.lock()?;
+            counter.set_len(counter.metadata()?.len() + 1)?;
+        }
+        if is_removed {
+            if self.removals.last().is_some_and(|removal| removal.1 != call) {
+                self.removals.clear();
+            }
+            self.removals.push((std::path::absolute(name)?, call, path));
+        }
+        Ok(())
+    }
+
+    /// Sets the attribute on the files that this rank has removed since checkpoint call number `last_call`, unless
+    /// all `rank_count` ranks hold the directory with their markers. Call it before [`Self::close`].
+    pub fn record_last_creations(&self, last_call: u64, rank_count: u32) {
+        for (name, call, directory) in self.removals.iter().filter(|it| it.1 >= last_call) {
+            let Some(run_id) = find_run_id() else { return };
+            let counter = File::open(get_rank_count_path(directory, run_id));
+            if !counter.and_then(|it| it.metadata()).is_ok_and(|it| it.len() >= rank_count.into()) {
+                let creation = [run_id, *call].map(u64::to_be_bytes);
+                // The program can have removed the file, or made it read-only.
+                let _ = setxattr(
+                    name,
+                    CREATION_ATTRIBUTE,
+                    creation.as_flattened(),
+                    XattrFlags::empty(),
+                );
+            }
+        }
     }
 
     /// The same after `MPI_Finalize`. The markers of a rank that has exited remain only if this one has held the
