@@ -14,9 +14,12 @@ See [the parent bug](bug-shared-create-after-finalize-keeps-old-tail.md).
 
 ## Fix
 
-Open; nothing was built. The file's birth time would tell that this run has created it, but not in which step, so a program that
-has written that name before would keep its tail.
+The ranks that open `.respare-create` while MPI is active count themselves there. A late rank reads the markers of its run without holding the directory. If that
+count is below the number of ranks, a rank that has removed an older file in the last step sets the file's attribute before it releases the directory.
+
+Cost: one locked update per rank and run, and that attribute on the last step's shared files if some rank has made no shared creation. Left: file
+systems without extended attributes, once the first rank has exited.
 
 ## Test
 
-Case `late-shared-create-truncates-earlier-write`, which is expected to fail.
+Case `late-shared-create-truncates-earlier-write`.

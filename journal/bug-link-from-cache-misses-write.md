@@ -14,8 +14,9 @@ Such a link joins no group, since a package manager makes thousands.
 
 ## Fix
 
-Open; nothing was built. [The fix for unprotected directories](bug-link-from-unprotected-directory-misses-write.md) finds a source by its inode, which a restore of a cache can change.
+A file of a cache is a source, like [one of an unprotected directory](bug-link-from-unprotected-directory-misses-write.md). The rename with which a restore replaces
+it updates no link. Cost, counted: six markers per link from a cache. Left: a restore that gives the source another inode ends that relation.
 
 ## Test
 
-Case `link-from-cache-misses-write`, which is expected to fail.
+Case `link-from-cache-misses-write`.

@@ -24,12 +24,10 @@ It could compare a removed member that has been open with the group's written me
 
 ## Fix
 
-Each open marks the members that are open together with a writer (`copied_links/open_readers.rs`), and the removal of a marked member compares it with
-the written ones, as a seal would. That gives the documented stop. Giving the reader's inode to the written name would give the right bytes, but is the
-kind of redirection that [was undone](bug-write-to-own-hard-link-ends-job.md).
-
-Cost: an open of a member inspects the other members. Left: groups of over 32 names, and a reader on another host that is newer than the last checkpoint.
+Open. An attempt marked the members that were open together with a writer, and compared a marked member at its removal. It passed this case, but
+[ended a job whose reader had closed the link before the write](bug-closed-reader-of-link-ends-job.md), and was undone: the agent sees no close.
+Giving the reader's inode to the written name is the kind of redirection that [was undone too](bug-write-to-own-hard-link-ends-job.md).
 
 ## Test
 
-Case `open-hard-link-reads-stale-content`.
+Case `open-hard-link-reads-stale-content`, which is expected to fail.

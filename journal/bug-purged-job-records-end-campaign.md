@@ -26,8 +26,12 @@ Nothing refreshes or recreates these records: publisher/src/claim.rs (`write_cla
 
 ## Fix
 
-Open, and not attempted. The times of several of these files have a meaning, so each needs its own refresh.
+In part. Each hour one agent sets the access time, and with it the change time, of the job's records (publisher/src/record_refresh.rs). Cost: a thread, and one
+`stat` per agent every 10 s.
+
+Open: a purge that looks only at modification times. That of a claim orders the job against the files' times, and its stored value reveals a copy, so it must stay.
+The records of removed inputs are not refreshed.
 
 ## Test
 
-Case `purged-job-records-end-campaign`.
+Cases `access-time-purge-ends-campaign`, and `purged-job-records-end-campaign`, which is expected to fail.

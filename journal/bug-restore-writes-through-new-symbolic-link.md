@@ -14,8 +14,8 @@ Another process replaces a temporary directory with a link while a rank restores
 
 ## Fix
 
-Open; nothing was built for the ranks. The agent's method does not carry over, since the preloaded library expands `/proc/self/fd/N` to a name. About a dozen
-calls of every restore with scratch files would need their `*at` forms.
+Open, for lack of time. The agent's method does not carry over, since the preloaded library expands `/proc/self/fd/N` to a name. A version that opens each entry's
+directory, checks the ancestors, and then uses `*at` calls was written and compiled, but never run. It changes every restore with scratch files, so it was left out.
 
 ## Test
 

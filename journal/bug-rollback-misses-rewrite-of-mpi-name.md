@@ -14,8 +14,9 @@ See [the parent bug](bug-append-of-mpi-child-to-mpich-name-repeated.md).
 
 ## Fix
 
-Open; nothing was built. The call can be that of the child's own MPI.
+A write-only open makes the name the program's, whoever calls it, unless it starts with `pmix`. The other roots of a session are directories, sockets, or
+segments, which need read access for their mapping. No cost is known. Left: such a child's opens with `O_RDWR`, and its renames.
 
 ## Test
 
-Case `rollback-misses-rewrite-of-mpi-name`, which is expected to fail.
+Case `rollback-misses-rewrite-of-mpi-name`.

@@ -14,8 +14,9 @@ On ramfs, a line is twice in a file whose directory another process has moved an
 
 ## Fix
 
-Open.
+Without a birth time, the directory's file handle identifies it, as it does for the publisher (`InodeId`). ramfs has neither, but never reuses an inode
+number before its counter wraps. Cost, counted: up to three calls per undo entry on such a file system. Left: FUSE without birth times.
 
 ## Test
 
-Case `rollback-skips-moved-directory-without-birth-time`, which is expected to fail.
+Case `rollback-skips-moved-directory-without-birth-time`.
