@@ -34,16 +34,6 @@ enum LockCall {
     Test,
     ResolveConflict,
     Transfer,
-    ReportWait,
-}
-
-/// The variants of `FlockChange` in `protocol.rs`.
-#[derive(Clone, Copy)]
-enum FlockChange {
-    Unchanged,
-    Release,
-    Shared,
-    Exclusive,
 }
 
 /// The variants of `LockKind` in `file_lock.rs`.
@@ -193,14 +183,7 @@ impl LockRequest {
     /// Reports that this request has been applied.
     #[inline(never)]
     fn extend_lock(&self, is_blocking: bool) -> Result<Outcome> {
-        let change = match (self.kind, self.get_type()) {
-            (LockKind::Flock, F_WRLCK) => FlockChange::Exclusive,
-            (LockKind::Flock, F_RDLCK) => FlockChange::Shared,
-            (LockKind::Flock, _) => FlockChange::Release,
-            _ => FlockChange::Unchanged,
-        };
-        let fields =
-            [self.descriptor as u64, LockCall::Extend as u64, is_blocking.into(), change as u64];
+        let fields = [self.descriptor as u64, LockCall::Extend as u64, is_blocking.into()];
         let _call = ForwardedCall::begin();
         Message::new().send_lock_call(&fields)
     }
@@ -249,7 +232,7 @@ impl LockRequest {
             } else {
                 self.try_lock(lock);
             }
-            let _ = Self { lock, ..self }.extend_lock(false);
+            let _ = self.extend_lock(false);
             if !waits || error.0 != EAGAIN {
                 return Err(error);
             }
@@ -272,22 +255,10 @@ impl LockRequest {
     fn change_lock(self, waits: bool) -> Result<()> {
         let _errno = SavedErrno::save();
         if is_in_staging(self.descriptor) {
-            self.lock_staged_file(waits)?;
+            self.lock_staged_file(waits)
         } else {
-            self.lock_other_file(waits)?;
+            self.lock_other_file(waits)
         }
-        if waits && self.get_type() == F_WRLCK && self.lock.l_len == 0 && has_agent() {
-            self.report_wait();
-        }
-        Ok(())
-    }
-
-    #[inline(never)]
-    fn report_wait(&self) {
-        let _call = ForwardedCall::begin();
-        // An error says that this generation has ended.
-        let _ =
-            Message::new().send_lock_call(&[self.descriptor as u64, LockCall::ReportWait as u64]);
     }
 
     /// Returns a conflicting lock, or one of the type `F_UNLCK`.
