@@ -29,3 +29,5 @@ That disk space for the whole job, and the time of the copy in the first cut: ab
 ## Test
 
 The case `longer-edited-input-goes-unnoticed`. `changed-large-input-ends-job` covers the other changes.
+
+`changed-large-input-ends-job` failed once under load, because it appended before the thread had read the 300 MiB. It now waits for the stored checksum.
