@@ -187,7 +187,7 @@ impl<'a> Simulation<'a> {
     pub fn handle_next_event(&mut self) {
         let entry = self.context.queue.pop().expect("an agent always has a pending poll");
         self.context.now = entry.key.0.0;
-        self.checker.check_deadline(self.context.now);
+        self.checker.check_deadline(self.context.now, self.agent_count > 0);
         self.handle_event(entry.event);
     }
 

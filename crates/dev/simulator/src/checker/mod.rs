@@ -73,6 +73,8 @@ pub struct Checker<'a> {
     terminations: Vec<(Incarnation, Termination)>,
     /// The time at which the last fault that is not permanent ends.
     healed_at: Time,
+    /// The last time at which the job had ended and no agent was running.
+    idle_until: Time,
     /// The end of the network delays that count as no fault.
     pub delayed_until: Time,
     /// The time of the last fault, and of the last change of a member.
@@ -119,6 +121,7 @@ impl<'a> Checker<'a> {
             elected_at: 0,
             terminations: Vec::new(),
             healed_at: 0,
+            idle_until: 0,
             delayed_until: 0,
             faulted_at: None,
             reconfigured_at: 0,

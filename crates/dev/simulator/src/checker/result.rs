@@ -16,13 +16,20 @@ const COMPLETION_TIMEOUT: Time = 200 * TIMEOUT;
 const MAX_STEP_TIME: Time = 8 * TIMEOUT;
 
 impl Checker<'_> {
-    pub fn check_deadline(&self, now: Time) {
+    pub fn check_deadline(&mut self, now: Time, has_agents: bool) {
+        // A late host can start long after the others have ended the job, and needs its own time to exit.
+        if !has_agents && self.get_outcome().is_some() && now <= self.scenario.fault_deadline / 2 {
+            self.idle_until = now;
+        }
         let program = &self.scenario.program;
         // Rollbacks repeat some of the long steps.
         let long_step_time =
             2 * program.get_max_step_time() * Time::from(self.scenario.has_long_steps);
         let timeout = COMPLETION_TIMEOUT + program.step_count * (MAX_STEP_TIME + long_step_time);
-        assert!(now < self.healed_at + timeout, "liveness: the job does not end");
+        assert!(
+            now < self.healed_at.max(self.idle_until) + timeout,
+            "liveness: the job does not end"
+        );
     }
 
     pub fn check_termination(
