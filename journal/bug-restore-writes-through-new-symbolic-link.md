@@ -14,9 +14,10 @@ Another process replaces a temporary directory with a link while a rank restores
 
 ## Fix
 
-Open, for lack of time. The agent's method does not carry over, since the preloaded library expands `/proc/self/fd/N` to a name. A version that opens each entry's
-directory, checks the ancestors, and then uses `*at` calls was written and compiled, but never run. It changes every restore with scratch files, so it was left out.
+A restore opens each entry's directory, checks the ancestors and that the path still leads there, and then uses `*at` calls (`entry_handle.rs`). A link that
+it meets fails the restore with its name, as one from before the failure does. The agent's method does not carry over, since the preloaded library expands
+`/proc/self/fd/N` to a name. It costs two opens and a check of the ancestors for each restored entry; not timed.
 
 ## Test
 
-Case `restore-writes-through-new-symbolic-link`, which is expected to fail. It needs fanotify's permission events.
+Case `restore-writes-through-new-symbolic-link`. It needs fanotify's permission events.

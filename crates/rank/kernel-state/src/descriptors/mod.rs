@@ -2,6 +2,7 @@
 
 mod devices;
 mod directory;
+mod entry_handle;
 mod epoll_set;
 mod events;
 mod file;

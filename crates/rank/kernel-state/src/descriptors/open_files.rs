@@ -221,15 +221,16 @@ impl OpenFiles {
         })?;
         // A link of one rank can be an ancestor of another rank's entries.
         ranks.wait_for_ranks();
+        let opener = temporary::EntryOpener::new(&self.temporary_entries);
         let mut scratch_files = run_with_listed_memory_files(|| {
-            temporary::restore_entries(&self.temporary_entries)?;
-            RestoredFiles::create(&self.scratch_files)
+            temporary::restore_entries(&self.temporary_entries, &opener)?;
+            RestoredFiles::create(&self.scratch_files, &opener)
         })?;
         let result = ListingOrder::restore_all(&self.listing_orders, ranks);
         result.context("restore the order of a temporary directory")?;
         ranks.wait_for_ranks();
         run_with_listed_memory_files(|| temporary::announce_files(&self.temporary_entries));
-        scratch_files.open_held_files(ranks)?;
+        scratch_files.open_held_files(ranks, &opener)?;
         for (object, descriptions) in &self.objects {
             let number = descriptions[0].numbers[0].0;
             restore_object(object, descriptions, &inherited, &scratch_files, locations)
@@ -245,7 +246,7 @@ impl OpenFiles {
         inode_changes
             .extend(self.devices.list_changes(&Devices::read().context("list the mounts")?));
         inode_changes.extend(temporary::finish_entries(&self.temporary_entries));
-        temporary::restore_directory_modes(&self.temporary_entries)
+        temporary::restore_directory_modes(&self.temporary_entries, &opener)
             .context("restore the mode of a temporary directory")?;
         // Closing any descriptor of a file releases the POSIX locks on it.
         drop(inherited);

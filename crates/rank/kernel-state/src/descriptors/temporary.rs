@@ -2,11 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::env;
-use std::ffi::CString;
-use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use respare_image_abi::{FileId, InodeChange};
@@ -15,13 +11,15 @@ use rustix::fs::{AtFlags, CWD, FileType, OFlags, Stat, Timespec, Timestamps, UTI
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+use super::entry_handle::EntryHandle;
 use super::file::{FileVersion, SavedPath};
 use super::get_file_id;
 use super::huge_page_file::is_on_hugetlbfs;
 use super::scratch::ScratchTable;
-use crate::error::{Context, Error, Obstacle, check_result};
+use crate::error::{Context, Error, Obstacle};
 
 const OWNER_PERMISSIONS: u32 = 0o700;
+const ABSENT_ERRORS: [ErrorKind; 2] = [ErrorKind::NotFound, ErrorKind::NotADirectory];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Content {
@@ -49,7 +47,7 @@ pub struct TemporaryEntry {
 
 /// Finds symbolic links among the ancestors of listed paths. The agent lists only canonical paths, so such
 /// a link has replaced a directory, and leads to other files.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct AncestorLinks {
     /// These paths and their ancestors need no inspection.
     trusted_paths: HashSet<PathBuf>,
@@ -85,6 +83,52 @@ impl AncestorLinks {
     }
 }
 
+/// Opens the entries that a restore changes.
+pub struct EntryOpener<'a> {
+    contents: HashMap<&'a Path, &'a Content>,
+    /// It trusts only the temporary directories themselves.
+    links: AncestorLinks,
+}
+
+impl<'a> EntryOpener<'a> {
+    pub fn new(entries: &'a [TemporaryEntry]) -> Self {
+        let contents = entries.iter().map(|entry| (entry.path.as_path(), &entry.content)).collect();
+        Self { contents, links: AncestorLinks::create_for_restore(entries) }
+    }
+
+    /// Fails with `NotADirectory` if `path` is listed, and a symbolic link has replaced one of its ancestors.
+    pub fn open_entry(&self, path: &Path) -> io::Result<EntryHandle> {
+        loop {
+            let handle = EntryHandle::open(path);
+            if !self.contents.contains_key(path) {
+                return handle;
+            }
+            // An image of version 0.3.0 can hold entries that the rank has read through its own link.
+            if let Some(link) = self.links.clone().find_link(path)
+                && !matches!(self.contents.get(link), Some(Content::SymbolicLink(_)))
+            {
+                let cause = format!("the directory {} is now a symbolic link", link.display());
+                return Err(io::Error::new(ErrorKind::NotADirectory, cause));
+            }
+            let handle = handle?;
+            if handle.is_current()? {
+                return Ok(handle);
+            }
+        }
+    }
+
+    /// The same, but it creates missing ancestors.
+    pub fn create_entry_parent(&self, path: &Path) -> io::Result<EntryHandle> {
+        match self.open_entry(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                create_private_directories(path.parent().unwrap_or(path))?;
+                self.open_entry(path)
+            }
+            result => result,
+        }
+    }
+}
+
 /// In `paths`, a directory precedes its entries.
 pub fn capture_entries(
     paths: &[PathBuf],
@@ -110,7 +154,10 @@ pub fn capture_entries(
 /// Removes the absent entries, and the links in place of entries of another type. No rank may create a
 /// link meanwhile.
 pub fn remove_outdated_entries(entries: &[TemporaryEntry]) -> Result<(), Error> {
-    let mut links = AncestorLinks::create_for_restore(entries);
+    let opener = EntryOpener::new(entries);
+    let mut links = opener.links.clone();
+    let remove_link = |path| opener.open_entry(path).and_then(|handle| remove_link(&handle));
+    let remove_link = |path| tolerate_errors(remove_link(path), &ABSENT_ERRORS);
     for entry in entries {
         let path = entry.path.as_path();
         if matches!(entry.content, Content::SymbolicLink(_)) || links.find_link(path).is_some() {
@@ -124,7 +171,7 @@ pub fn remove_outdated_entries(entries: &[TemporaryEntry]) -> Result<(), Error> 
             }
             // A repeated wrapper script can have made a directory read-only.
             Ok(FileType::Directory) if matches!(entry.content, Content::Directory { .. }) => {
-                entry.restore()?;
+                entry.restore(&opener)?;
             }
             _ => {}
         }
@@ -132,36 +179,30 @@ pub fn remove_outdated_entries(entries: &[TemporaryEntry]) -> Result<(), Error> 
     let mut absent_entries = entries.iter().rev().filter(|entry| {
         matches!(entry.content, Content::Absent) && links.find_link(entry.path.as_path()).is_none()
     });
-    absent_entries.try_for_each(TemporaryEntry::restore)
+    absent_entries.try_for_each(|entry| entry.restore(&opener))
 }
 
 /// Creates all but the regular files, once all ranks have called [`remove_outdated_entries`]. Directories
 /// are writable until [`restore_directory_modes`].
-pub fn restore_entries(entries: &[TemporaryEntry]) -> Result<(), Error> {
-    let mut links = AncestorLinks::create_for_restore(entries);
+pub fn restore_entries(entries: &[TemporaryEntry], opener: &EntryOpener<'_>) -> Result<(), Error> {
     for entry in entries.iter().filter(|entry| !matches!(entry.content, Content::Absent)) {
-        // An image of version 0.3.0 can hold entries that the rank has read through its own link.
-        if let Some(link) = links.find_link(entry.path.as_path())
-            && entries.iter().all(|other| other.path.as_path() != link)
-        {
-            let cause = format!("the directory {} is now a symbolic link", link.display());
-            return Err(io::Error::other(cause)).context(entry.describe_action());
-        }
-        entry.restore()?;
+        entry.restore(opener)?;
     }
-    join_symbolic_links(entries)
+    join_symbolic_links(entries, opener)
 }
 
 /// Makes the symbolic links that had one inode hard links again. Another rank can do the same meanwhile.
-fn join_symbolic_links(entries: &[TemporaryEntry]) -> Result<(), Error> {
+fn join_symbolic_links(entries: &[TemporaryEntry], opener: &EntryOpener<'_>) -> Result<(), Error> {
     let mut first_paths = HashMap::new();
     for entry in entries.iter().filter(|entry| matches!(entry.content, Content::SymbolicLink(_))) {
         let (path, Some((id, _))) = (entry.path.as_path(), entry.status) else { continue };
         let first_path = *first_paths.entry(id).or_insert(path);
-        if first_path != path
-            && (remove_link(path).and_then(|()| fs::hard_link(first_path, path))).is_err()
-        {
-            entry.restore()?;
+        let join_link = || {
+            let (first, handle) = (opener.open_entry(first_path)?, opener.open_entry(path)?);
+            remove_link(&handle).and_then(|()| handle.create_hard_link(&first))
+        };
+        if first_path != path && join_link().is_err() {
+            entry.restore(opener)?;
         }
     }
     Ok(())
@@ -175,10 +216,13 @@ pub fn announce_files(entries: &[TemporaryEntry]) {
 }
 
 /// All ranks must have restored their entries.
-pub fn restore_directory_modes(entries: &[TemporaryEntry]) -> io::Result<()> {
+pub fn restore_directory_modes(
+    entries: &[TemporaryEntry],
+    opener: &EntryOpener<'_>,
+) -> io::Result<()> {
     entries.iter().rev().try_for_each(|entry| match entry.content {
         Content::Directory { mode } if mode & OWNER_PERMISSIONS != OWNER_PERMISSIONS => {
-            fs::set_permissions(entry.path.as_path(), Permissions::from_mode(mode))
+            opener.open_entry(entry.path.as_path())?.set_mode(mode)
         }
         _ => Ok(()),
     })
@@ -227,50 +271,55 @@ fn capture_content(
     }
 }
 
-fn remove_entry(path: &Path) -> io::Result<()> {
-    let result = match fs::remove_file(path) {
-        Err(error) if error.kind() == ErrorKind::IsADirectory => fs::remove_dir(path),
+fn tolerate_errors(result: io::Result<()>, kinds: &[ErrorKind]) -> io::Result<()> {
+    result.or_else(|error| if kinds.contains(&error.kind()) { Ok(()) } else { Err(error) })
+}
+
+fn remove_entry(handle: &EntryHandle) -> io::Result<()> {
+    let result = match handle.remove_file() {
+        Err(error) if error.kind() == ErrorKind::IsADirectory => handle.remove_directory(),
         result => result,
     };
     // A directory can hold the files of other ranks.
-    let tolerated = [ErrorKind::NotFound, ErrorKind::NotADirectory, ErrorKind::DirectoryNotEmpty];
-    result.or_else(|error| if tolerated.contains(&error.kind()) { Ok(()) } else { Err(error) })
+    tolerate_errors(tolerate_errors(result, &ABSENT_ERRORS), &[ErrorKind::DirectoryNotEmpty])
 }
 
 /// Another rank can do the same meanwhile.
-pub fn replace_with_link(path: &Path, target: &Path) -> io::Result<()> {
-    match remove_entry(path).and_then(|()| symlink(target, path)) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists && path.is_symlink() => Ok(()),
+fn replace_with_link(handle: &EntryHandle, target: &Path) -> io::Result<()> {
+    match remove_entry(handle).and_then(|()| handle.create_symbolic_link(target)) {
+        Err(error)
+            if error.kind() == ErrorKind::AlreadyExists
+                && handle.find_type() == Some(FileType::Symlink) =>
+        {
+            Ok(())
+        }
         result => result,
     }
 }
 
-/// Another rank can have removed `path`, or replaced it with a directory.
-fn remove_link(path: &Path) -> io::Result<()> {
-    let tolerated = [ErrorKind::NotFound, ErrorKind::IsADirectory];
-    fs::remove_file(path)
-        .or_else(|error| if tolerated.contains(&error.kind()) { Ok(()) } else { Err(error) })
+/// Another rank can have removed the entry, or replaced it with a directory.
+fn remove_link(handle: &EntryHandle) -> io::Result<()> {
+    tolerate_errors(handle.remove_file(), &[ErrorKind::NotFound, ErrorKind::IsADirectory])
 }
 
-/// Keeps a directory at `path`, which another rank can create meanwhile.
-fn replace_with_directory(path: &Path) -> io::Result<()> {
-    if path.symlink_metadata().is_ok_and(|entry| !entry.is_dir()) {
-        remove_link(path)?;
+/// Keeps a directory, which another rank can create meanwhile.
+fn replace_with_directory(handle: &EntryHandle, mode: u32) -> io::Result<()> {
+    if handle.find_type().is_some_and(|file_type| !file_type.is_dir()) {
+        remove_link(handle)?;
     }
-    create_private_directories(path)
+    match handle.create_directory(OWNER_PERMISSIONS) {
+        Err(error) if handle.find_type() != Some(FileType::Directory) => Err(error),
+        _ => handle.set_mode(mode | OWNER_PERMISSIONS),
+    }
 }
 
 /// Another rank can do the same meanwhile.
-fn create_special_file(path: &Path, mode: u32) -> io::Result<()> {
-    if path.symlink_metadata().is_ok_and(|entry| (entry.mode() ^ mode) & libc::S_IFMT != 0) {
-        remove_entry(path)?;
+fn create_special_file(handle: &EntryHandle, mode: u32) -> io::Result<()> {
+    if handle.find_type().is_some_and(|file_type| file_type != FileType::from_raw_mode(mode)) {
+        remove_entry(handle)?;
     }
-    let name = CString::new(path.as_os_str().as_bytes())?;
-    // SAFETY: `name` is a string.
-    match check_result(unsafe { libc::mknod(name.as_ptr(), mode, 0) }) {
-        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-        _ => fs::set_permissions(path, Permissions::from_mode(mode & 0o7777)),
-    }
+    tolerate_errors(handle.create_special_file(mode), &[ErrorKind::AlreadyExists])?;
+    handle.set_mode(mode)
 }
 
 impl TemporaryEntry {
@@ -278,24 +327,31 @@ impl TemporaryEntry {
         format!("restore the temporary file {}", self.path.as_path().display())
     }
 
-    /// It makes each call through libc, so that the agent lists the path again.
-    fn restore(&self) -> Result<(), Error> {
+    /// Staging sees each change, so the agent lists the path again.
+    fn restore(&self, opener: &EntryOpener<'_>) -> Result<(), Error> {
         let path = self.path.as_path();
-        let result = match &self.content {
-            Content::Absent => remove_entry(path),
-            Content::Directory { mode } => replace_with_directory(path).and_then(|()| {
-                fs::set_permissions(path, Permissions::from_mode(mode | OWNER_PERMISSIONS))
-            }),
-            Content::SymbolicLink(target) => replace_with_link(path, target.as_path()),
-            Content::Special { mode } => create_special_file(path, *mode),
+        let restore_entry = || match &self.content {
+            Content::Absent => tolerate_errors(
+                opener.open_entry(path).and_then(|it| remove_entry(&it)),
+                &ABSENT_ERRORS,
+            ),
+            Content::Directory { mode } => {
+                replace_with_directory(&opener.create_entry_parent(path)?, *mode)
+            }
+            Content::SymbolicLink(target) => {
+                replace_with_link(&opener.open_entry(path)?, target.as_path())
+            }
+            Content::Special { mode } => create_special_file(&opener.open_entry(path)?, *mode),
             Content::File => {
-                if path.symlink_metadata().is_ok_and(|entry| entry.is_dir()) {
-                    // Another rank can be first. If the directory remains, the file's restore fails.
-                    let _ = fs::remove_dir(path);
-                }
-                Ok(())
+                let result = opener.open_entry(path).map(|handle| {
+                    if handle.find_type() == Some(FileType::Directory) {
+                        // Another rank can be first. If the directory remains, the file's restore fails.
+                        let _ = handle.remove_directory();
+                    }
+                });
+                tolerate_errors(result, &[ErrorKind::NotFound])
             }
         };
-        result.context(self.describe_action())
+        restore_entry().context(self.describe_action())
     }
 }

@@ -14,6 +14,7 @@ use super::content::read_bytes;
 use super::{ScratchFile, SparseBytes};
 use crate::descriptors::file::{FileVersion, SavedPath};
 use crate::descriptors::reopen_descriptor;
+use crate::descriptors::temporary::EntryOpener;
 use crate::ranks::{compute_hash, get_host_id};
 
 /// How long a restore waits for the killed ranks to release their locks, before it gives a file a new inode.
@@ -90,6 +91,7 @@ impl ScratchFile {
         &self,
         name: &SavedPath,
         content: &SparseBytes,
+        opener: &EntryOpener<'_>,
     ) -> io::Result<OwnedFd> {
         let is_foreign = self.is_unlisted && !self.is_kept;
         if is_foreign && !self.adopt_foreign_file(name, content)? {
@@ -100,6 +102,6 @@ impl ScratchFile {
         if self.has_lock && (is_foreign || self.is_kept) && !wait_until_unlocked(name)? {
             renew_inode(name)?;
         }
-        name.open_directly(OFlags::PATH)
+        opener.open_entry(name.as_path())?.open_directly(OFlags::PATH)
     }
 }

@@ -1,21 +1,19 @@
 //! Recreates the scratch files of all ranks, so that ranks which shared an inode do so again.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 
 use respare_image_abi::system_call::{check_result, invoke};
 use respare_image_abi::{FileId, InodeChange};
-use respare_output_client::private_directories::create_private_directories;
-use respare_output_client::protocol::RESTORED_FILE_PREFIX;
 use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags, Timespec, Timestamps};
 use serde::{Deserialize, Serialize};
 
 use super::content::read_bytes;
 use super::{Content, InodeKey, Placement, ScratchFile, SparseBytes};
 use crate::descriptors::file::{FileVersion, SavedPath};
+use crate::descriptors::temporary::EntryOpener;
 use crate::descriptors::{get_file_id, reopen_descriptor};
 use crate::error::{Context, Error};
 use crate::ownership::open_directly;
@@ -53,16 +51,20 @@ fn change_mode(handle: &OwnedFd, mode: u32) -> io::Result<()> {
 }
 
 impl<'a> RestoredFiles<'a> {
-    /// Creates the files whose content this rank has saved. It makes its calls on names through
-    /// libc, so that the agent lists them again.
-    pub fn create(files: &'a [ScratchFile]) -> Result<Self, Error> {
-        let create_file = |file: &ScratchFile| file.create().context(file.describe_action());
+    /// Creates the files whose content this rank has saved. Staging sees its calls on names, so the agent
+    /// lists them again.
+    pub fn create(files: &'a [ScratchFile], opener: &EntryOpener<'_>) -> Result<Self, Error> {
+        let create_file = |file: &ScratchFile| file.create(opener).context(file.describe_action());
         let handles = files.iter().map(create_file).collect::<Result<_, _>>()?;
         Ok(Self { files, handles })
     }
 
     /// Opens the held files. All ranks must have created theirs.
-    pub fn open_held_files(&mut self, ranks: RankGroup<'_>) -> Result<(), Error> {
+    pub fn open_held_files(
+        &mut self,
+        ranks: RankGroup<'_>,
+        opener: &EntryOpener<'_>,
+    ) -> Result<(), Error> {
         let process_id = rustix::process::getpid().as_raw_pid();
         let mut offer = Offer { host_id: get_host_id(), process_id, files: Vec::new() };
         for (file, handle) in self.files.iter().zip(&mut self.handles) {
@@ -70,7 +72,7 @@ impl<'a> RestoredFiles<'a> {
                 if let (Content::Bytes(content), Some(name)) = (&file.content, file.names.first())
                     && (file.is_held || file.has_dependents)
                 {
-                    *handle = Some(file.open_named(name, content)?);
+                    *handle = Some(file.open_named(name, content, opener)?);
                 }
                 if let Some(handle) = handle.as_ref().filter(|_| file.has_dependents) {
                     offer.files.push((file.key, handle.as_raw_fd(), read_file_id(handle)?));
@@ -121,7 +123,7 @@ impl ScratchFile {
     }
 
     /// Returns the handle of a file without a name.
-    fn create(&self) -> io::Result<Option<OwnedFd>> {
+    fn create(&self, opener: &EntryOpener<'_>) -> io::Result<Option<OwnedFd>> {
         let Content::Bytes(content) = &self.content else { return Ok(None) };
         let mut file = match (&self.names[..], &self.placement) {
             _ if self.is_kept => return Ok(None),
@@ -130,8 +132,8 @@ impl ScratchFile {
                 return Ok(None);
             }
             ([first, others @ ..], _) => {
-                self.create_named(first, content)?;
-                others.iter().try_for_each(|name| create_link(first, name))?;
+                self.create_named(first, content, opener)?;
+                others.iter().try_for_each(|name| create_link(first, name, opener))?;
                 return Ok(None);
             }
             ([], Placement::Memory { name, .. }) => {
@@ -190,7 +192,13 @@ impl ScratchFile {
     }
 
     /// Other ranks can do the same for `path` meanwhile, with equal `content`.
-    fn create_named(&self, path: &SavedPath, content: &SparseBytes) -> io::Result<()> {
+    fn create_named(
+        &self,
+        path: &SavedPath,
+        content: &SparseBytes,
+        opener: &EntryOpener<'_>,
+    ) -> io::Result<()> {
+        let handle = opener.create_entry_parent(path.as_path())?;
         let is_equal = |file: OwnedFd| {
             let status = rustix::fs::fstat(&file).ok()?;
             let version = FileVersion::new(&status);
@@ -202,16 +210,15 @@ impl ScratchFile {
         };
         let has_equal_file = || {
             !self.needs_new_inode
-                && path.open_directly(OFlags::RDONLY).ok().and_then(is_equal) == Some(true)
+                && handle.open_directly(OFlags::RDONLY).ok().and_then(is_equal) == Some(true)
         };
         if has_equal_file() {
             return Ok(());
         }
-        let mut file =
-            tempfile::NamedTempFile::with_prefix_in(RESTORED_FILE_PREFIX, create_parent(path)?)?;
+        let mut file = handle.create_sibling_file()?;
         self.fill_file(file.as_file_mut(), content)?;
-        match file.persist_noclobber(path.as_path()) {
-            Err(error) if !has_equal_file() => Ok(error.file.persist(path.as_path()).map(drop)?),
+        match handle.rename_sibling(&mut file, false) {
+            Err(_) if !has_equal_file() => handle.rename_sibling(&mut file, true),
             _ => Ok(()),
         }
     }
@@ -249,19 +256,11 @@ impl ScratchFile {
     }
 }
 
-fn create_parent(path: &SavedPath) -> io::Result<&Path> {
-    let directory = path.as_path().parent().unwrap_or(Path::new("/"));
-    create_private_directories(directory).map(|()| directory)
-}
-
-fn create_link(source: &SavedPath, name: &SavedPath) -> io::Result<()> {
-    let read_inode = |path: &SavedPath| rustix::fs::lstat(path.as_path()).map(|file| file.st_ino);
-    if read_inode(source) != read_inode(name) {
-        let mut builder = tempfile::Builder::new();
-        let link = builder
-            .prefix(RESTORED_FILE_PREFIX)
-            .make_in(create_parent(name)?, |path| fs::hard_link(source.as_path(), path))?;
-        link.persist(name.as_path())?;
+fn create_link(source: &SavedPath, name: &SavedPath, opener: &EntryOpener<'_>) -> io::Result<()> {
+    let source = opener.open_entry(source.as_path())?;
+    let handle = opener.create_entry_parent(name.as_path())?;
+    if source.find_status().map(|it| it.st_ino) != handle.find_status().map(|it| it.st_ino) {
+        handle.rename_sibling(&mut handle.create_sibling_link(&source)?, true)?;
     }
     Ok(())
 }
