@@ -37,7 +37,7 @@ fn acquire_lock(lock_path: &Path, byte_count: usize) -> Option<Lock> {
         nfs::use_current_entry(path, || symlink(&target, path))
             .map(|()| Lock { target, reserved_bytes })
     };
-    let (mut holder, mut holder_start_time) = (None, Instant::now());
+    let (mut holder, mut holder_start_time, mut attempt_index) = (None, Instant::now(), 0);
     loop {
         match create_lock(lock_path, 0) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
@@ -45,15 +45,28 @@ fn acquire_lock(lock_path: &Path, byte_count: usize) -> Option<Lock> {
         }
         let current_holder = read_marker(lock_path).ok().flatten();
         if current_holder != holder {
-            (holder, holder_start_time) = (current_holder, Instant::now());
+            (holder, holder_start_time, attempt_index) = (current_holder, Instant::now(), 0);
         } else if holder_start_time.elapsed() > HOLDER_TIMEOUT {
             // The lock of an earlier release has no count.
-            let count = holder?.file_name().and_then(|text| text.to_str()?.parse().ok());
-            let temporary = lock_path.with_file_name(format!(".respare-{token}"));
-            let lock = create_lock(&temporary, count.unwrap_or(0).min(MAX_RESERVED_BYTES)).ok()?;
-            // After a removal, another writer could take the lock without knowing of the reservation.
-            let result = nfs::rename_entry(&temporary, lock_path);
-            return result.inspect_err(|_| drop(fs::remove_file(&temporary))).ok().map(|()| lock);
+            let count = current_holder?.file_name().and_then(|text| text.to_str()?.parse().ok());
+            // Only the waiter that creates this link may replace the lock. If that one crashes, the
+            // others time out again and use the next `attempt_index`.
+            let temporary = lock_path.with_extension(format!("respare-{attempt_index}"));
+            match create_lock(&temporary, count.unwrap_or(0).min(MAX_RESERVED_BYTES)) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => attempt_index += 1,
+                Err(_) => return None,
+                // Another waiter's rename has freed the name of the link.
+                Ok(_) if read_marker(lock_path).ok().flatten() != holder => {
+                    let _ = fs::remove_file(&temporary);
+                }
+                Ok(lock) => {
+                    // After a removal, another writer could take the lock without knowing of the reservation.
+                    let result = nfs::rename_entry(&temporary, lock_path);
+                    let result = result.inspect_err(|_| drop(fs::remove_file(&temporary)));
+                    return result.ok().map(|()| lock);
+                }
+            }
+            holder_start_time = Instant::now();
         }
         thread::sleep(MAX_RETRY_DELAY.mul_f64(rand::random()));
     }
@@ -84,4 +97,21 @@ pub fn append_exclusively(mut file: &File, path: &Path, bytes: &[u8]) -> io::Res
         let _ = fs::remove_file(&lock_path);
     }
     result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lock_is_replaced_after_crash_of_elected_waiter() {
+        let directory = tempfile::tempdir().unwrap();
+        let lock_path = directory.path().join(".events.respare-lock");
+        symlink("holder/7", &lock_path).unwrap();
+        symlink("waiter/9", directory.path().join(".events.respare-0")).unwrap();
+        let start_time = Instant::now();
+        let lock = acquire_lock(&lock_path, 3).unwrap();
+        assert!(start_time.elapsed() > 2 * HOLDER_TIMEOUT);
+        assert_eq!((lock.reserved_bytes, lock.target), (7, fs::read_link(&lock_path).unwrap()));
+    }
 }

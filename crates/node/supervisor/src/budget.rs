@@ -73,7 +73,11 @@ impl Worker {
             .any(|rank| self.find_address_shortage(rank, rank.size.total_bytes).is_some())
             || self
                 .find_agent_address_shortage(self.sum_state_bytes(), self.sum_state_bytes())
-                .is_some();
+                .is_some()
+            || self
+                .checkpoints
+                .unmappable_state_bytes
+                .is_some_and(|it| self.sum_state_bytes() >= it);
         self.checkpoints.memory =
             MemoryUsage { process_bytes: process_bytes as u64, max_buffer_bytes, lacks_addresses };
     }

@@ -49,6 +49,9 @@ pub(crate) struct Checkpoints {
     pub saved_state_bytes: Option<u64>,
     /// The epochs that have lacked memory since the last saved one.
     shortage_count: u32,
+    /// The size of the state at the last cut at which a rank could not map its background copy. A rank
+    /// maps less between cuts, so a measurement there can miss that.
+    pub unmappable_state_bytes: Option<u64>,
     pub sharing: PageSharing,
     refusals: Option<image_cut::Refusals>,
     /// Whether the agent has stopped running ranks. No further snapshot is then reported.
@@ -71,6 +74,7 @@ impl Checkpoints {
             memory: MemoryUsage::UNMEASURED,
             saved_state_bytes: None,
             shortage_count: 0,
+            unmappable_state_bytes: None,
             sharing: PageSharing::default(),
             refusals: None,
             was_paused: false,

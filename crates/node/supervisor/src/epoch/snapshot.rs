@@ -286,7 +286,10 @@ impl Worker {
         {
             let is_outgrown = self.find_address_shortage(rank, rank.size.total_bytes).is_some();
             return match is_outgrown && self.get_open_epoch().background_fits {
-                true => self.refuse_snapshot(OUTGROWN_REASON.into()),
+                true => {
+                    self.checkpoints.unmappable_state_bytes = Some(self.sum_state_bytes());
+                    self.refuse_snapshot(OUTGROWN_REASON.into());
+                }
                 false => self.refuse_for_memory(shortage),
             };
         }

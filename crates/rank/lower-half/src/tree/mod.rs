@@ -33,9 +33,14 @@ pub(crate) use self::capture::SuspendedTree;
 pub use self::manager::run_tree_manager;
 pub(crate) use self::member::{restore_member, save_member};
 
-/// A wrapper script can change these limits, and `exec` or `MPI_Init` depends on them.
-const LAUNCH_RESOURCES: [u32; 4] =
-    [libc::RLIMIT_STACK, libc::RLIMIT_MEMLOCK, libc::RLIMIT_NOFILE, libc::RLIMIT_NPROC];
+/// A wrapper script can change these limits, and `exec`, `MPI_Init` or the restore of the memory depends on them.
+const LAUNCH_RESOURCES: [u32; 5] = [
+    libc::RLIMIT_STACK,
+    libc::RLIMIT_MEMLOCK,
+    libc::RLIMIT_NOFILE,
+    libc::RLIMIT_NPROC,
+    libc::RLIMIT_AS,
+];
 /// The user's libraries in these variables are part of the image.
 const LIBRARY_VARIABLES: [&[u8]; 2] = [b"LD_PRELOAD", b"LD_AUDIT"];
 
