@@ -14,9 +14,10 @@ Such a link joins no group, since a package manager makes thousands.
 
 ## Fix
 
-A file of a cache is a source, like [one of an unprotected directory](bug-link-from-unprotected-directory-misses-write.md). The rename with which a restore replaces
-it updates no link. Cost, counted: six markers per link from a cache. Left: a restore that gives the source another inode ends that relation.
+Open. An attempt made a file of a cache a source, like [one of an unprotected directory](bug-link-from-unprotected-directory-misses-write.md), and passed the case. A rollback
+restores a cache and gives its file another inode, however, so a link [stayed empty](bug-rewritten-cache-empties-its-link.md) or
+[kept a later version](bug-regions-rollback-updates-link-from-cache.md), and [an open link ended the job](bug-write-to-cache-with-open-link-ends-job.md). It is undone.
 
 ## Test
 
-Case `link-from-cache-misses-write`.
+Case `link-from-cache-misses-write`, which is expected to fail.

@@ -35,6 +35,6 @@ A real crash behind a wrapper, after an unrelated OOM kill on that host, costs o
 
 The case `memory-kill-behind-wrapper-counts-as-crash`.
 
-The case failed in one build, whose images had 85.3 instead of 81.4 MiB. There the guest's kernel had put a transparent huge page on the 4 MiB of sparse static tables of the
-preloaded library, which depends on their address. With the copies of that page, the peak exceeded the limit in blocking mode too. The guest now uses huge pages only on
-request; the limit, the program and the checks are unchanged.
+The case failed in one build, whose images had 85.3 instead of 81.4 MiB. There the guest's kernel had put a transparent huge page on the 4 MiB of sparse tables of the
+preloaded library, which depends on their address. With the copies of that page, the peak exceeded the limit in blocking mode too. The library now excludes those tables
+from huge pages before it uses them, with one call per process. The case is unchanged, and shows this only in such a build.

@@ -6,8 +6,6 @@ source "$common_directory/virtual_machine.sh"
 cc -O2 -I"$include_directory" "$case_directory/model.c" -o "$model" -L"$build_directory" -lrespare
 if [ -n "${CONTROL:-}" ]; then wrapper="exec /run/binaries/model"; else wrapper="/run/binaries/model | cat"; fi
 run_with_memory_limits << SCRIPT
-# In some builds a huge page falls on the sparse tables of the preloaded library, and the peak then fits in no mode.
-echo madvise > /sys/kernel/mm/transparent_hugepage/enabled || exit 2
 start_agents 4 160M --ranks 2 --parity 1 --spares 1 --checkpoint-interval 5m -- bash -c "$wrapper"
 until grep -q job_finished events.jsonl; do sleep 0.5; done
 blocking_epoch_count=\$(count_events epoch_saved '"mode":"blocking"')

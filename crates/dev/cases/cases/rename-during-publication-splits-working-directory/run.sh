@@ -24,7 +24,7 @@ check_last_epoch() {
     wait_for_held_publication
     [ -n "${CONTROL:-}" ] || eval "$2"
     release_publication
-    wait "$launcher_pid" || tail -n 1 ../stderr
+    wait "$launcher_pid" || { tail -n 1 ../stderr; failure_count=$((failure_count + 1)); }
     [ -z "${CONTROL:-}" ] || eval "$2"
     check_value "$(list_files)" "$3/log:new $3/log:old $3/result:first"
 }
@@ -47,7 +47,7 @@ wait_for_held_publication
 touch "$flag_directory/renamed"
 wait_until test -e "$flag_directory/read"
 release_publication
-wait "$launcher_pid" || tail -n 1 ../stderr
+wait "$launcher_pid" || { tail -n 1 ../stderr; failure_count=$((failure_count + 1)); }
 [ -z "${CONTROL:-}" ] || mv group/experiment group/experiment.1
 check_value "$(list_files | sed 's,group/experiment.1/,,g')" "log:first log:first log:old result:first status:second"
 [ "$failure_count" = 0 ]

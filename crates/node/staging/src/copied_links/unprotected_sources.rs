@@ -1,5 +1,5 @@
-//! Passes the writes to a file in an unprotected directory or a cache, a *source*, on to the staged links that the program has
-//! made of it. Other processes can make those writes, so a source is no member of the
+//! Passes the writes to a file in an unprotected directory, a *source*, on to the staged links that the program has
+//! made of it. No rollback undoes those writes and other processes can make them, so a source is no member of the
 //! group, and is not compared with it. A link that is open, or that has a change of its own, is skipped.
 //!
 //! ```text
@@ -29,7 +29,6 @@ use crate::hard_links::is_file_change;
 use crate::held_orphans::is_open_for_writing;
 use crate::location::{LocatedCall, Location};
 use crate::name_locks::hold_name_lock;
-use crate::temporary::{find_temporary_path, is_restored_file};
 use crate::workspace::Workspace;
 
 const SOURCES_DIRECTORY: &str = "sources";
@@ -74,14 +73,11 @@ impl Workspace {
         Ok(find_metadata(&self.get_copied_links_path().join(SOURCES_DIRECTORY))?.is_some())
     }
 
-    /// Returns the regular file at `location`, if that is in a cache or in a directory that the user has exempted.
+    /// Returns the regular file at `location`, if that is in a directory that the user has exempted.
     fn find_exempt_file(&self, location: &Location) -> Option<NamedFile> {
         let directories = &self.unstaged_directories;
         let path = directories.find_user_path(location)?;
-        let is_in_cache = directories.caches.iter().any(|cache| path.starts_with(cache));
-        (directories.find_saved_path(location).is_none()
-            || is_in_cache && find_temporary_path(location).is_none())
-        .then(|| find_unprotected_file(path))?
+        directories.find_saved_path(location).is_none().then(|| find_unprotected_file(path))?
     }
 
     fn find_source(&self, id: &Path) -> Result<Option<NamedFile>> {
@@ -198,11 +194,7 @@ impl Workspace {
         may_use_files: bool,
     ) -> Result<()> {
         let is_name_change = matches!(call, PathCall::Rename { .. } | PathCall::RemoveFile { .. });
-        // The file that a restore replaces can be older than its links.
-        let is_restore = source.as_ref().is_some_and(
-            |it| matches!(&it.location, Location::Unstaged(path, _) if is_restored_file(path)),
-        );
-        if is_restore || !is_name_change && is_file_change(call) != Some(true) {
+        if !is_name_change && is_file_change(call) != Some(true) {
             return Ok(());
         }
         let get_path = |location| self.unstaged_directories.find_user_path(location);

@@ -159,6 +159,7 @@ export! {
     // `c/support.c` calls it before the constructors of all libraries, any of which can meet an
     // inherited filter.
     fn start_filter() -> () = if !is_lower_half() {
+        disable_huge_pages();
         signals::install_filter_handler();
         unblock_filter_signal();
         inline_calls::record_thread_pointer();
@@ -167,6 +168,28 @@ export! {
             error => INSTALLATION_ERROR.record_result(error),
         }
     };
+}
+
+/// Call it before the first use of this library's tables. They are sparse, and a huge page would add 2 MiB to the
+/// process and to each copy of its image.
+fn disable_huge_pages() {
+    const PAGE_BYTES: usize = 4096;
+    let (start, end): (usize, usize);
+    // SAFETY: the linker defines both symbols. They are hidden, since those of the program would preempt them.
+    unsafe {
+        core::arch::asm!(
+            ".hidden __bss_start, _end",
+            "lea {}, [rip + __bss_start]",
+            "lea {}, [rip + _end]",
+            out(reg) start,
+            out(reg) end,
+            options(nomem, nostack, pure, preserves_flags),
+        );
+    }
+    let start = start.next_multiple_of(PAGE_BYTES);
+    let size = end.saturating_sub(start);
+    // SAFETY: the advice changes no content.
+    unsafe { call_kernel!(libc::SYS_madvise, start, size, libc::MADV_NOHUGEPAGE) };
 }
 
 /// Call it from the constructor.
