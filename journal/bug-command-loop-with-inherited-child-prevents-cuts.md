@@ -30,3 +30,9 @@ The first forced cut of such a rank comes 0.8 s later.
 ## Test
 
 The case `command-loop-with-inherited-child-prevents-cuts`.
+
+## Attempts that missed every command's end
+
+The case failed once in a loaded run of the tests, and 2 of 12 times on four shared CPUs. A cut waited only 0.8 s for a command of 2 s, and the delays between refused
+epochs could keep that phase. If the last two children have ended at most 5 s apart, the cut now waits for up to twice that period; the case then passed 24 of 24 there.
+The ranks that are in the cut wait that much longer. Loops over longer commands still depend on the phase.

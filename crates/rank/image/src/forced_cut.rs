@@ -23,12 +23,17 @@ use crate::{interpose, staging};
 
 /// Less than the supervisor's first attempt to force a cut.
 const MAX_DEFERRAL: Duration = Duration::from_millis(800);
+/// A cut waits longer for the end of a command if the last two have ended at most this far apart.
+const MAX_COMMAND_PERIOD: Duration = Duration::from_secs(5);
 
 /// glibc's `__libc_single_threaded`, until [`refresh_handler`] has seen it cleared.
 static SINGLE_THREADED_FLAG: AtomicPtr<AtomicU8> = AtomicPtr::new(null_mut());
 /// The thread that a forced cut has met with a child process, or 0, and since when.
 static DEFERRING_THREAD_ID: AtomicI32 = AtomicI32::new(0);
 static DEFERRED_AT_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
+/// When the last child has ended, and how long after the one before.
+static CHILD_ENDED_AT_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
+static COMMAND_PERIOD_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
 /// Whether its next signal is that of [`resume_deferred_cut`].
 static IS_DEFERRED_CUT_DUE: AtomicBool = AtomicBool::new(false);
 
@@ -114,22 +119,38 @@ fn has_child() -> bool {
     result == 0
 }
 
-/// Returns whether the cut should wait for the end of a command. After [`MAX_DEFERRAL`] it no longer does, so that
-/// its refusal names the child.
+fn read_host_nanoseconds() -> u64 {
+    interpose::read_host_time().duration_since(Duration::ZERO.into()).as_nanos() as u64
+}
+
+/// Returns whether the running command is likely to end like the last ones. Attempts at fixed times could all miss
+/// the ends of such a loop.
+fn is_in_command_loop(now: u64) -> bool {
+    let period = COMMAND_PERIOD_NANOSECONDS.load(Relaxed);
+    Duration::from_nanos(period) <= MAX_COMMAND_PERIOD
+        && now.abs_diff(CHILD_ENDED_AT_NANOSECONDS.load(Relaxed)) < 2 * period
+}
+
+/// Returns whether the cut should wait for the end of a command. After [`MAX_DEFERRAL`] it does so only in a loop over
+/// commands, so that its refusal names a child that stays.
 fn defer_cut() -> bool {
     if !has_child() {
         DEFERRING_THREAD_ID.store(0, Relaxed);
         return false;
     }
-    let now = interpose::read_host_time().duration_since(Duration::ZERO.into());
+    let now = read_host_nanoseconds();
     if DEFERRING_THREAD_ID.swap(get_thread_id(), Relaxed) == 0 {
-        DEFERRED_AT_NANOSECONDS.store(now.as_nanos() as u64, Relaxed);
+        DEFERRED_AT_NANOSECONDS.store(now, Relaxed);
     }
-    now.abs_diff(Duration::from_nanos(DEFERRED_AT_NANOSECONDS.load(Relaxed))) < MAX_DEFERRAL
+    Duration::from_nanos(now.abs_diff(DEFERRED_AT_NANOSECONDS.load(Relaxed))) < MAX_DEFERRAL
+        || is_in_command_loop(now)
 }
 
 /// Follows the end of a child. In a loop over commands, no signal of the supervisor may fall between two.
 pub(crate) fn resume_deferred_cut() {
+    let now = read_host_nanoseconds();
+    let period = now.abs_diff(CHILD_ENDED_AT_NANOSECONDS.swap(now, Relaxed));
+    COMMAND_PERIOD_NANOSECONDS.store(period, Relaxed);
     let thread_id = DEFERRING_THREAD_ID.swap(0, Relaxed);
     if thread_id == 0 {
         return;

@@ -339,9 +339,11 @@ impl TemporaryEntry {
                 replace_with_directory(&opener.create_entry_parent(path)?, *mode)
             }
             Content::SymbolicLink(target) => {
-                replace_with_link(&opener.open_entry(path)?, target.as_path())
+                replace_with_link(&opener.create_entry_parent(path)?, target.as_path())
             }
-            Content::Special { mode } => create_special_file(&opener.open_entry(path)?, *mode),
+            Content::Special { mode } => {
+                create_special_file(&opener.create_entry_parent(path)?, *mode)
+            }
             Content::File => {
                 let result = opener.open_entry(path).map(|handle| {
                     if handle.find_type() == Some(FileType::Directory) {

@@ -50,7 +50,7 @@ const WRAPPER: &str = r#"sh -c 'echo $SLURMD_NODENAME > "$0/hosts-$SLURM_PROCID"
 fn job_that_loses_a_node_completes_with_its_stdout_and_runs_a_second_segment() -> Result<()> {
     let cluster = SlurmCluster::start(7, "CPUs=4")?;
     let script = format!(
-        "$RUN --no-stage-relative-paths -- {WRAPPER}\nseq 3 | $RUN --step-per-node -- sh -c 'xargs -r echo input; exec ./model handlers'"
+        "$RUN --no-stage-relative-paths -- {WRAPPER}\n$RUN --step-per-node -- sh -c 'xargs -r echo input; exec ./model handlers' << END\n$(seq 3)\nEND"
     );
     let job = submit_script(&cluster, "--nodes=7 --cpus-per-task=2", &script)?;
     wait_for_text(&cluster, &job, "all ranks have 0 signals", 1)?;
@@ -69,7 +69,7 @@ fn job_that_loses_a_node_completes_with_its_stdout_and_runs_a_second_segment() -
         ("4 ranks on 7 nodes: 2 workers", 1),
         ("4 ranks on 6 nodes: 2 workers", 1),
         ("checkpoints use the network", 2),
-        ("input 1 2 3\n", 1),
+        ("input 1 2 3\n", 4),
         ("rank 3 digest", 2),
         ("job finished: succeeded", 2),
     ] {
