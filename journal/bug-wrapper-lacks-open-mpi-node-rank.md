@@ -27,3 +27,5 @@ Both variables are set, with the values that the PMIx server reports. It costs n
 ## Test
 
 Case `wrapper-lacks-open-mpi-node-rank`.
+
+`OMPI_UNIVERSE_SIZE` stays unset, since ranks under `srun` must not have it (`slurm-rank-environment-differs-from-srun`).

@@ -207,7 +207,6 @@ impl PmixServer {
             .env("OMPI_COMM_WORLD_SIZE", context.layout.rank_count.to_string())
             .env("OMPI_COMM_WORLD_LOCAL_RANK", local_rank.to_string())
             .env("OMPI_COMM_WORLD_NODE_RANK", local_rank.to_string())
-            .env("OMPI_UNIVERSE_SIZE", context.layout.rank_count.to_string())
             .env("OMPI_COMM_WORLD_LOCAL_SIZE", local_ranks.len().to_string());
     }
 }
