@@ -2,7 +2,7 @@
 
 ## Found by
 
-Review of the code; reproduced by its fixer with a build of that release.
+Review of the code; reproduced by a developer with a build of that release.
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-Review of the code; reproduced by its fixer.
+Review of the code; reproduced by a developer.
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The list of known issues; reproduced by its fixer.
+The list of known issues; reproduced by a developer.
 
 ## Symptom
 

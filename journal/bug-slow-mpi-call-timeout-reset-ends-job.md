@@ -32,3 +32,5 @@ After two hangs, later ones are detected after 60 failure timeouts instead of 15
 ## Test
 
 Case `slow-mpi-call-timeout-reset-ends-job`.
+
+At a load of 120 the case once ended with a set-up error, since its call had not counted as a hang. By inference, the detector was late by more than the call's margin of 0.6 s.
