@@ -152,7 +152,8 @@ fn privileged_heap_of_huge_pages_grows_after_a_restore() -> Result<()> {
     lock.lock()?;
     let previous_limit = fs::read_to_string(limit_path)?;
     let program = compile_with_huge_page_directory("huge_pages")?;
-    fs::write(limit_path, "256")?;
+    // The job needs 36 pages, but the limit is the host's, and the MPI libraries of other tests take such pages too.
+    fs::write(limit_path, "8192")?;
     let result = program.run_under_kills();
     fs::write(limit_path, previous_limit)?;
     result.map(drop)
