@@ -27,14 +27,14 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | No protection | no time (5) | jump-out-of-stat-with-threads-prevents-epochs, no-epoch-after-mpi-finalize, slow-publication-makes-epochs-grow, thousand-ranks-save-no-epoch, unprotected-directory-disables-stall-remedy |
 | Other | attempt failed (3) | flock-on-fuse-excludes-no-process, rename-between-published-links-removes-name, verify-interrupts-open-with-signal |
 | Other | no fix possible (1) | unshared-job-keeps-all-stdout-in-memory |
-| Other | no time (7) | child-listing-keeps-parent-directory-lock, file-moved-out-of-setgid-directory-loses-group, long-path-fails-in-staged-directory, rename-of-temporary-tree-with-fifo-fails, restarted-log-ignores-default-acl, script-without-interpreter-line-misses-signal, slurm-on-finish-lost-with-claimant |
+| Other | no time (8) | child-listing-keeps-parent-directory-lock, command-loop-hides-refusal-of-running-child, file-moved-out-of-setgid-directory-loses-group, long-path-fails-in-staged-directory, rename-of-temporary-tree-with-fifo-fails, restarted-log-ignores-default-acl, script-without-interpreter-line-misses-signal, slurm-on-finish-lost-with-claimant |
 
 ## Entries
 
 | Outcome | Entries |
 |---|---|
 | fixed | 215 |
-| no time | 90 |
+| no time | 91 |
 | no fix possible | 45 |
 | attempt failed | 38 |
 | fixed earlier | 36 |
@@ -304,6 +304,7 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | chmod-after-replaced-hard-link-ends-job | fixed | That case passes; by reading, a change of the time still stops. |
 | closed-connection-rolls-back-long-step | fixed | The case passed 6 of 6 runs. |
 | closed-reader-of-link-ends-job | fixed | The check of open readers is undone; that case passes. |
+| command-loop-hides-refusal-of-running-child | no time | A kept regression of the wait for a loop's commands; that case. |
 | concurrent-user-operations-stall-cut | fixed | By reading: Reduce_local keeps the lock; the case fails without the fix, and has not run with it (the build timed out). |
 | continue-fences-unreachable-suspended-job | no fix possible | By reading, such a job gives the same evidence as a killed one; the new case is an expected failure. |
 | continue-without-records-sees-removed-input | no fix possible | By reading: the copy equals the output of a job that has removed nothing; expected failure. |
