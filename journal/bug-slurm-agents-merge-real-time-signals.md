@@ -22,3 +22,9 @@ Cost: two short stops of a probe per real-time signal that reaches the ranks dir
 ## Test
 
 The case `slurm-agents-merge-real-time-signals`, with and without direct copies.
+
+## Open
+
+In one full run of the tests, the rank got 17 signals while the job had logged 16. By reading, Slurm was still delivering the last one when the supervisor replaced its probe for the
+earlier ones, so the probe missed a copy that the rank had. That was not observed directly, and no fix was attempted. The case is unchanged, and listed as a race with only that
+symptom, so merged signals still fail it.

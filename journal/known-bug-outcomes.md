@@ -18,7 +18,7 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | Lost data | no time (1) | edit-within-clock-tick-is-overwritten |
 | Wrong result | attempt failed (20) | broadcast-variable-changes-first-sums, chgrp-from-foreign-group-is-not-published, consumed-link-appears-again, data-limit-discards-private-mapping-to-zeros, link-from-cache-misses-write, old-name-of-renamed-directory-is-partial, open-hard-link-reads-stale-content, power-loss-leaves-incomplete-version, reader-of-removed-third-link-misses-write, reads-escape-staging, regions-restore-rereads-cpp-stdin-buffer, restore-misses-edit-of-large-temporary-mpi-io-input, restored-process-id-argument-is-outdated, rollback-repeats-chdir-on-old-name, static-lower-limit-hides-background-process, static-mpi-misses-epoch-of-excluded-group, static-program-rereads-dev-stdin, unfound-hard-link-is-outdated-during-job, user-chmod-of-read-only-directory-is-missed, version-limit-publishes-marker-before-pointer |
 | Wrong result | no fix possible (19) | continue-after-upgrade-ignores-exchanged-directory, continue-prefers-edit-to-later-launch-directory, continue-without-records-sees-removed-input, fenced-rank-writes-through-mapping, reduction-order-differs-from-mpiexec, regions-restore-rereads-python-stdin-buffer, regions-restore-resets-unregistered-state, rename-during-publication-splits-former-working-directory, repeated-initialization-sees-edited-private-file, repeated-wrapper-loop-repeats-stdout, restart-writer-log-depends-on-epochs, restore-enters-replacement-on-fuse, rollback-repeats-append-to-unprotected-file, seed-of-moved-job-runs-it-twice, shared-create-without-launcher-keeps-old-tail, signal-deduplication-depends-on-clocks, slurm-take-over-repeats-stdout-of-pipe, spare-repeats-agent-stdout, verify-accepts-result-with-timing-label |
-| Wrong result | no time (16) | copy-in-read-only-directory-undoes-chmod, early-removal-above-space-limit-not-undone, failed-rename-onto-source-detaches-link, large-overwrite-is-published-after-marker, listing-beside-output-path-omits-files, reader-of-removed-input-link-misses-write, regions-copy-omits-files-of-random-directory, restore-changes-inline-process-id, restore-changes-status-time-of-output, restored-writer-of-removed-link-misses-open-name, rollback-misses-update-of-mpi-name, rollback-repeats-append-of-loader, rollback-rereads-edited-input, small-clock-steps-extend-rank-lease, working-directory-misses-rename-on-fuse, write-to-link-misses-unprotected-file |
+| Wrong result | no time (17) | copy-in-read-only-directory-undoes-chmod, early-removal-above-space-limit-not-undone, failed-rename-onto-source-detaches-link, large-overwrite-is-published-after-marker, listing-beside-output-path-omits-files, reader-of-removed-input-link-misses-write, regions-copy-omits-files-of-random-directory, restore-changes-inline-process-id, restore-changes-status-time-of-output, restored-writer-of-removed-link-misses-open-name, rollback-misses-update-of-mpi-name, rollback-repeats-append-of-loader, rollback-rereads-edited-input, slurm-agents-merge-real-time-signals, small-clock-steps-extend-rank-lease, working-directory-misses-rename-on-fuse, write-to-link-misses-unprotected-file |
 | Job ends | attempt failed (4) | fortran-plugin-constructor-ends-job, locked-counter-of-two-writers-ends-job, long-error-of-program-file-ends-job, write-to-moved-hard-link-ends-job |
 | Job ends | no fix possible (5) | empty-fortran-array-rejected, first-of-two-seeds-down-refuses-job, ksh-exit-trap-makes-stop-signal-kill-wrapper, rotated-append-file-ends-job, slurm-superseded-script-cancels-successor |
 | Job ends | no time (11) | append-to-removed-steering-file-ends-job, command-under-flock-ends-job, early-append-to-large-input-ends-regions-job, folded-append-path-ends-job, moved-launch-directory-ends-job, mpich-threaded-windows-exhaust-context-ids, purged-job-records-end-campaign, regions-initialization-refused-only-at-first-failure, seccomp-filter-kills-legal-programs, static-mpi-programs-disagree-on-window-epochs, write-through-scratch-link-ends-regions-job |
@@ -34,7 +34,7 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | Outcome | Entries |
 |---|---|
 | fixed | 215 |
-| no time | 91 |
+| no time | 92 |
 | no fix possible | 45 |
 | attempt failed | 38 |
 | fixed earlier | 36 |
@@ -518,6 +518,7 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | sigterm-kills-busy-filter | no fix possible | By reading, a signal does not tell when SIGKILL follows, and a sleeping filter equals a forgotten monitor; the case is an expected failure. |
 | slow-publication-makes-epochs-grow | no time | Not attempted; that case. |
 | slurm-agent-without-squeue-exits-after-killed-job | fixed | Its case fails on the build before the fix and passes with it. |
+| slurm-agents-merge-real-time-signals | no time | An intermittent repeated signal; that case is listed as a race. |
 | slurm-agents-start-without-waiting-first-task | fixed | Its case fails on the build before the fix and passes with it. |
 | slurm-cancelled-job-submits-next-segment | fixed | That case passes. |
 | slurm-container-job-writes-no-restart | no fix possible | By reading, without ptrace, srun or a trap nothing outlives the batch shell; the new case is an expected failure. |
