@@ -1,4 +1,4 @@
-//! Runs each `cases/NAME/run.sh`, which exits with 0 if respare is right, with 1 if its bug shows,
+//! Runs each `cases/AREA/NAME/run.sh`, which exits with 0 if respare is right, with 1 if its bug shows,
 //! and with 2 after an error in its set-up.
 
 use std::collections::BTreeMap;
@@ -55,7 +55,7 @@ fn parse_expected_failures() -> Result<BTreeMap<&'static str, ExpectedFailure>> 
 }
 
 /// Returns the exit code, which is `None` after a signal or `CASE_TIMEOUT`, and the output.
-fn run_script(name: &str) -> Result<(Option<i32>, String)> {
+fn run_script(area: &str, name: &str) -> Result<(Option<i32>, String)> {
     let log_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("case-logs");
     fs::create_dir_all(&log_directory)?;
     // Another run of this case can be writing its log.
@@ -64,7 +64,8 @@ fn run_script(name: &str) -> Result<(Option<i32>, String)> {
         .make_in(&log_directory, |path| fs::File::create_new(path))?;
     let working_directory = tempfile::tempdir()?;
     let mut command = Command::new("unshare");
-    command.args(["--mount", "sh", "-c", LAUNCH_SCRIPT, "sh", name, CASE_DIRECTORY]);
+    command.args(["--mount", "sh", "-c", LAUNCH_SCRIPT, "sh", &format!("{area}/{name}")]);
+    command.arg(CASE_DIRECTORY);
     command.arg(get_binary_directory()).current_dir(&working_directory);
     command.env("RESPARE_SOURCE_DIRECTORY", SOURCE_DIRECTORY);
     command.env_remove("CONTROL").env_remove("LD_LIBRARY_PATH");
@@ -79,8 +80,8 @@ fn run_script(name: &str) -> Result<(Option<i32>, String)> {
     Ok((status.and_then(|status| status.code()), output))
 }
 
-fn check_case(name: &str, failure: Option<ExpectedFailure>) -> Result<()> {
-    match (run_script(name)?, failure) {
+fn check_case(area: &str, name: &str, failure: Option<ExpectedFailure>) -> Result<()> {
+    match (run_script(area, name)?, failure) {
         ((Some(0), _), None | Some(ExpectedFailure { is_race: true, .. })) => {}
         ((Some(0), _), Some(_)) => bail!("the case passes; remove it from expected-failures.tsv"),
         ((Some(SETUP_ERROR_CODE), output), _) => bail!("set-up error:\n{output}"),
@@ -99,20 +100,36 @@ fn is_ignored(name: &str) -> Result<bool> {
             || Meminfo::current()?.mem_total < WHOLE_HOST_MEMORY_BYTES))
 }
 
+/// Returns the area of each case, by the case's name.
+fn list_case_areas() -> Result<BTreeMap<String, String>> {
+    let mut case_areas = BTreeMap::new();
+    for area_entry in fs::read_dir(CASE_DIRECTORY)? {
+        let area_entry = area_entry?;
+        let area = area_entry.file_name().to_string_lossy().into_owned();
+        ensure!(!area_entry.path().join("run.sh").exists(), "the case {area} is in no area");
+        for case_entry in fs::read_dir(area_entry.path())? {
+            let case_entry = case_entry?;
+            if case_entry.path().join("run.sh").exists() {
+                let name = case_entry.file_name().to_string_lossy().into_owned();
+                if let Some(other_area) = case_areas.insert(name.clone(), area.clone()) {
+                    bail!("the areas {other_area} and {area} both have a case {name}");
+                }
+            }
+        }
+    }
+    Ok(case_areas)
+}
+
 fn main() -> Result<ExitCode> {
     let mut expected_failures = parse_expected_failures()?;
     let mut trials = Vec::new();
-    for entry in fs::read_dir(CASE_DIRECTORY)? {
-        let entry = entry?;
-        if entry.path().join("run.sh").exists() {
-            let name = entry.file_name().to_string_lossy().into_owned();
-            let failure = expected_failures.remove(&*name);
-            let is_ignored = is_ignored(&name)?;
-            let trial = Trial::test(name.clone(), move || {
-                check_case(&name, failure).map_err(|error| format!("{error:#}").into())
-            });
-            trials.push(trial.with_ignored_flag(is_ignored));
-        }
+    for (name, area) in list_case_areas()? {
+        let failure = expected_failures.remove(&*name);
+        let is_ignored = is_ignored(&name)?;
+        let trial = Trial::test(format!("{area}::{name}"), move || {
+            check_case(&area, &name, failure).map_err(|error| format!("{error:#}").into())
+        });
+        trials.push(trial.with_ignored_flag(is_ignored));
     }
     ensure!(expected_failures.is_empty(), "unknown cases: {:?}", expected_failures.keys());
     let mut arguments = Arguments::from_args();

@@ -1,0 +1,23 @@
+#!/bin/bash
+# The user edits a published file, runs another job, and then edits the input with the same name. After a `chmod -R` of the
+# output directory, the next job must still read that input. CONTROL=1 omits the `chmod`.
+# shellcheck disable=SC1091,SC2154,SC2034
+source "$(dirname "$0")/../../common/common.sh"
+source "$common_directory/shell_commands.sh"
+variant='chmod'
+mkdir "$work_directory/launch"
+cd "$work_directory/launch" || exit 2
+echo first > settings
+wait_for_clock_tick
+check_job 'echo written > settings; cat settings' written
+wait_for_clock_tick
+echo edited > ../output/settings
+check_job 'cat settings' edited
+[ "$failure_count" = 0 ] || exit 2
+wait_for_clock_tick
+echo second > settings
+wait_for_clock_tick
+[ -n "${CONTROL:-}" ] || chmod -R g+w ../output
+check_job 'cat settings' second
+grep 'error' ../stderr || true
+[ "$failure_count" = 0 ]

@@ -1,0 +1,6 @@
+#!/bin/bash
+# Each host starts the next job when its agent exits. CONTROL=1 omits the loss of an idle spare. Needs root.
+source "$(dirname "$0")/../../common/common.sh"
+mpicc.openmpi -O1 -I"$common_directory" "$case_directory/model.c" -o "$model"
+unshare --pid --mount --net --ipc --fork --kill-child --mount-proc \
+    python3 "$case_directory/case.py" "$build_directory" "$work_directory"

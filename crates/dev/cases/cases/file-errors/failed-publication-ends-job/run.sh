@@ -1,0 +1,5 @@
+#!/bin/bash
+# The published log cannot be written for a while, which the probe misses. CONTROL=1 injects no fault.
+# shellcheck disable=SC1091,SC2154
+source "$(dirname "$0")/../../common/common.sh"
+source "$common_directory/outage_job.sh"

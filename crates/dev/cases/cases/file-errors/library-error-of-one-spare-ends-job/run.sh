@@ -1,0 +1,53 @@
+#!/bin/bash
+# A worker dies, and the mount of a library returns EIO on the spare that replaces it, and nowhere else. A healthy spare must take over
+# within 15 failure timeouts, before the job gives up. CONTROL=1 omits the errors. Needs root.
+# shellcheck disable=SC1091,SC2154,SC2317
+if [ -z "${IS_IN_NAMESPACES:-}" ]; then
+    IS_IN_NAMESPACES=1 exec timeout --signal=KILL 115 \
+        unshare --pid --fork --mount-proc --kill-child bash -c 'bash "$@"; exit $?' bash "$0" "$@"
+fi
+source "$(dirname "$0")/../../common/common.sh"
+source "$common_directory/job_events.sh"
+# Like a client of NFS or Lustre, this mount keeps the cached pages of a file that is opened again. A trigger names an agent's process group.
+sed 's/config->use_ino = /&config->kernel_cache = /; s/getsid/getpgid/' "$common_directory/fault_file_system.c" > "$work_directory/fault_file_system.c"
+grep -q kernel_cache "$work_directory/fault_file_system.c" || exit 2
+mount_script=$common_directory/fault_mount.sh
+# shellcheck disable=SC1090
+common_directory=$work_directory source "$mount_script"
+mount_point=$work_directory/modules
+mkdir "$mount_point" "$work_directory/launch"
+echo 'int get_version(void) { return 1; }' | cc -shared -fPIC -x c - -o "$mount_point/libsite.so"
+mpicc.openmpi -O1 -I"$common_directory" "$common_directory/campaign_model.c" -o "$model" \
+    -L"$mount_point" -Wl,-rpath,"$mount_point",--no-as-needed -lsite
+FAULT_TRIGGERS=$work_directory "$work_directory/fault_file_system" "$mount_point" "$mount_point" 2> /dev/null &
+trap 'cd /; umount --lazy "$mount_point"; [ -n "${KEEP_WORK_DIRECTORY:-}" ] || rm -rf "$work_directory" || true' EXIT
+wait_until mountpoint -q "$mount_point"
+cd "$work_directory" || exit 2
+
+close_gate 30
+(
+    cd launch || exit 2
+    status=0
+    "$respare" run --ranks 2 --spares 2 --failure-timeout 1s --unrecoverable-timeout 25s --checkpoint-interval 500ms \
+        --events ../events.jsonl -- "$model" 0 || status=$?
+    echo "$status" > ../status
+) < /dev/null > stdout 2> stderr &
+job_pid=$!
+wait_until grep -q 'rank 1 step 28:' stdout
+if [ -z "${CONTROL:-}" ]; then
+    printf . > pattern
+    mv pattern "fail-$(python3 -c '
+import json
+events = [json.loads(line) for line in open("events.jsonl") if line.endswith("\n")]
+node = min(event["node"] for event in events if event["event"] == "role_assigned" and event["role"] == "spare")
+print(next(event["pid"] for event in events if event["event"] == "node_started" and event["node"] == node))')"
+fi
+kill -KILL -- "-$(get_rank_node events.jsonl 1 pid)"
+open_gates
+wait "$job_pid"
+
+echo "status $(cat status), $(wc -l < launch/sums.txt) of 60 steps"
+[ "$(cat status)" != 0 ] || [ "$(wc -l < launch/sums.txt)" != 60 ] || exit 0
+tail -n 6 stderr | cut -c 1-200
+echo "ONE SPARE'S LIBRARY ERROR HAS ENDED THE JOB"
+exit 1

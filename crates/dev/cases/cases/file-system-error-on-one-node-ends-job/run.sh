@@ -1,5 +1,0 @@
-#!/bin/bash
-# The file system returns EIO to the writing worker, and a spare must replace it. CONTROL=1 injects no fault.
-# shellcheck disable=SC1091,SC2154
-source "$(dirname "$0")/../common/common.sh"
-source "$common_directory/outage_job.sh"

@@ -1,5 +1,0 @@
-#!/bin/bash
-# A rank grows a private mapping of a removed sparse file with mremap after a restore. CONTROL=1 kills no node.
-# shellcheck disable=SC1091,SC2154
-source "$(dirname "$0")/../common/common.sh"
-python3 "$case_directory/case.py" "$build_directory" "$work_directory" "$case_directory" "$include_directory"

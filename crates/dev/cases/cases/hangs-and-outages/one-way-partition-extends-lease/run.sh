@@ -1,0 +1,7 @@
+#!/bin/bash
+# A worker's outgoing packets are dropped. Its rank must not write to an unprotected directory after its successor has.
+# CONTROL=1 drops the incoming packets too. Needs root.
+# shellcheck disable=SC1091,SC2154
+source "$(dirname "$0")/../../common/common.sh"
+mpicc.openmpi -O1 "$case_directory/model.c" -o "$model"
+source "$common_directory/outage_job.sh"

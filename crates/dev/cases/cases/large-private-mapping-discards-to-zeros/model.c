@@ -1,2 +1,0 @@
-#define PAGE_COUNT 10240
-#include "../restore-loses-unmapped-pages/model.c"

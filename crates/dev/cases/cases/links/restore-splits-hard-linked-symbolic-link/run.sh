@@ -1,0 +1,6 @@
+#!/bin/bash
+# The program gives a symbolic link in a temporary directory a second name, and a node dies. Both must still have one inode.
+# CONTROL=1 kills no node.
+case_directory=$(dirname "$(realpath "$0")")
+export PYTHONPATH=$case_directory/../../common PYTHONDONTWRITEBYTECODE=1
+exec python3 "$case_directory/case.py" "${1:?usage: run.sh RESPARE_BUILD_DIRECTORY}"

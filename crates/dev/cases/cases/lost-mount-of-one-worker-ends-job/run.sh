@@ -1,8 +1,0 @@
-#!/bin/bash
-# A worker that loses the shared file system must be replaced.
-# CONTROL=1 omits that fault. Needs root.
-# shellcheck disable=SC1091,SC2154
-source "$(dirname "$0")/../common/common.sh"
-mpicc.openmpi -O1 "$common_directory/rank_log_appender.c" -o "$model"
-unshare --pid --mount --net --ipc --fork --kill-child --mount-proc \
-    python3 "$case_directory/case.py" "$build_directory" "$work_directory"

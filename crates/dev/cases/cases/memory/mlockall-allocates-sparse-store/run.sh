@@ -1,0 +1,16 @@
+#!/bin/bash
+# No fault. Each node has a cgroup limit of 160 MiB, and a program with 16 MiB of state calls mlockall(MCL_FUTURE).
+# CONTROL=1 omits that call. Needs QEMU.
+source "$(dirname "$0")/../../common/common.sh"
+source "$common_directory/virtual_machine.sh"
+cc -O2 -I"$include_directory" "$case_directory/model.c" -o "$model" -L"$build_directory" -lrespare
+if [ -n "${CONTROL:-}" ]; then lock_mode=unlocked; else lock_mode=locked; fi
+run_with_memory_limits << SCRIPT
+start_agents 3 160M --ranks 2 --parity 1 --spares 0 --checkpoint-interval 1s -- /run/binaries/model $lock_mode
+wait_for_event epoch_saved 4
+touch /run/release
+until grep -q job_finished events.jsonl; do sleep 0.5; done
+echo "expected: status succeeded, oom_kill_count=0"
+echo "got: \$(grep -m 1 job_finished events.jsonl), oom_kill_count=\$(count_oom_kills)"
+grep -q '"status":"succeeded"' events.jsonl && [ "\$(count_oom_kills)" = 0 ]
+SCRIPT

@@ -1,0 +1,13 @@
+#!/bin/bash
+# No fault. With regions in blocking mode, a rank with a small state leaves its checkpoint call, and writes to the windows of ranks
+# that still copy theirs. MPICH's progress thread applies the writes, as an RDMA adapter would. CONTROL=1 uses background mode.
+source "$(dirname "$0")/../../common/common.sh"
+MPICC=mpicc.mpich compile_c
+if [ -n "${CONTROL:-}" ]; then mode=background; else mode=blocking; fi
+mkdir "$work_directory/launch" && cd "$work_directory/launch"
+events=$work_directory/events.jsonl status=0
+MPIR_CVAR_ASYNC_PROGRESS=1 timeout 100 "$respare" run --ranks 3 --parity 1 --spares 1 --snapshot regions --checkpoint-mode $mode \
+    --checkpoint-interval 200ms --failure-timeout 10s --events "$events" -- "$model" > "$work_directory/stdout" 2> "$work_directory/stderr" || status=$?
+expected="0 counter=100 shard_lost_count=0" actual="$status $(cat "$work_directory/stdout") shard_lost_count=$(grep -c shard_lost "$events" || true)"
+echo "expected: $expected; got: $actual; $(tail -1 "$work_directory/stderr")"
+[ "$actual" = "$expected" ]

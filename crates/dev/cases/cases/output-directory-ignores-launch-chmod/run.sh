@@ -1,5 +1,0 @@
-#!/bin/bash
-# With --output-directory, the program must see its `chmod` of the launch directory. CONTROL=1 omits the option.
-case_directory=$(dirname "$(realpath "$0")")
-export PYTHONPATH=$case_directory/../common PYTHONDONTWRITEBYTECODE=1
-exec python3 "$case_directory/case.py" "${1:?usage: run.sh RESPARE_BUILD_DIRECTORY}"

@@ -1,0 +1,17 @@
+#!/bin/bash
+# A restore replaces the inode of a temporary file that only the wrapper holds open. CONTROL=1 omits the kill.
+# shellcheck disable=SC1091,SC2016,SC2154
+. "$(dirname "$0")/../../common/common.sh"
+compile_c
+export TMPDIR=$work_directory/tmp
+mkdir "$TMPDIR"
+kill_steps=20; [ -z "${CONTROL:-}" ] || kill_steps=
+
+# compare_wrapper LABEL SCRIPT: in SCRIPT, $0 is the model and $scratch is an unused temporary path.
+compare_wrapper() {
+    compare_runs "$1" --worker-index -1 --kill-steps "$kill_steps" --command bash -c \
+        'rank=${OMPI_COMM_WORLD_RANK:-$RESPARE_RANK}; scratch=$TMPDIR/$1-${PWD##*/}-$rank; '"$2" "$model" "$1"
+}
+
+compare_wrapper temporary-log 'exec > "$scratch"; echo started; "$0" > "out.$rank"; tail -n 1 "out.$rank"; cp "$scratch" "log.$rank"'
+exit $((failure_count > 0))

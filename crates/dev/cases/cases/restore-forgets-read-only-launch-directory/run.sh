@@ -1,5 +1,0 @@
-#!/bin/bash
-# `chmod 555 .` must still hold after a restore. CONTROL=1 kills no node.
-case_directory=$(dirname "$(realpath "$0")")
-export PYTHONPATH=$case_directory/../common PYTHONDONTWRITEBYTECODE=1
-exec python3 "$case_directory/case.py" "${1:?usage: run.sh RESPARE_BUILD_DIRECTORY}"

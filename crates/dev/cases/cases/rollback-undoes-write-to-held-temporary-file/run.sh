@@ -1,6 +1,0 @@
-#!/bin/bash
-# A rank holds an existing temporary file open or locked, another process writes it, and a node dies. That write must stay.
-# CONTROL=1 kills no node.
-case_directory=$(dirname "$(realpath "$0")")
-export PYTHONPATH=$case_directory/../common PYTHONDONTWRITEBYTECODE=1
-exec python3 "$case_directory/case.py" "${1:?usage: run.sh RESPARE_BUILD_DIRECTORY}"

@@ -1,5 +1,0 @@
-#!/bin/bash
-# The program writes PATH.idx beside a shared path of respare_get_output_path. Both files must be published, as under
-# mpiexec. CONTROL=1 omits RESPARE_OUTPUT_SHARED.
-source "$(dirname "$0")/../common/common.sh"
-python3 "$case_directory/case.py" "$build_directory" "$work_directory" "$case_directory" "$include_directory"

@@ -1,0 +1,22 @@
+#!/bin/bash
+# The program makes a hard link to an existing temporary file. After a restore, both names must still be one file.
+# CONTROL=1 kills no node.
+# shellcheck disable=SC1091,SC2016,SC2034,SC2154
+source "$(dirname "$0")/../../common/common.sh"
+source "$common_directory/shell_commands.sh"
+variant=node-failure
+export TMPDIR=$work_directory/scratch
+mkdir "$TMPDIR" "$work_directory/launch"
+cd "$work_directory/launch" || exit 2
+echo first > "$TMPDIR/table"
+start_job --ranks 1 --parity 1 --spares 2 --failure-timeout 10s --checkpoint-interval 200ms -- "$model" \
+    'ln $TMPDIR/table $TMPDIR/link || exit 2' 'echo saved' 'test -e $TMPDIR/start-flag' \
+    'echo changed >&2; until test -e $TMPDIR/end-flag; do sleep 0.05; done' 'echo second >> $TMPDIR/link'
+(wait_until grep -q "^saved" ../stderr && touch "$TMPDIR/start-flag" && wait_until grep -q "] changed$" ../stderr) ||
+    { kill_job; exit 2; }
+[ -n "${CONTROL:-}" ] || kill -KILL -- "-$(get_rank_node "$event_log" 0 pid)"
+touch "$TMPDIR/end-flag"
+exit_status=0
+wait "$launcher_pid" || exit_status=$?
+check_value "status $exit_status, table: $(xargs < "$TMPDIR/table")" 'status 0, table: first second'
+[ "$failure_count" = 0 ]

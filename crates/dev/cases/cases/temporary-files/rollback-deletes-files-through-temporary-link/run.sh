@@ -1,0 +1,41 @@
+#!/bin/bash
+# The program replaces its own temporary directory with a symbolic link to a directory that has files of the same names.
+# A rollback must not remove those files. CONTROL=1 kills no node.
+# shellcheck disable=SC1091,SC2016,SC2154
+source "$(dirname "$0")/../../common/common.sh"
+source "$common_directory/shell_commands.sh"
+
+enter_variant_directory() {
+    export TMPDIR=$work_directory/$variant/scratch
+    mkdir -p "$TMPDIR" "$work_directory/$variant/launch"
+    cd "$work_directory/$variant/launch" || exit 2
+}
+
+# run_with_node_failure SAVED_COMMAND LOST_COMMAND: an epoch covers only the first command when the node of rank 0 is
+# killed. Sets exit_status.
+run_with_node_failure() {
+    start_job --ranks 1 --parity 1 --spares 2 --failure-timeout 10s --checkpoint-interval 200ms -- "$model" \
+        "($1) || exit 2; echo saved" "test -e $TMPDIR/start-flag" \
+        "($2) || exit 2; echo changed >&2; until test -e $TMPDIR/end-flag; do sleep 0.05; done"
+    (wait_until grep -q "^saved" ../stderr && touch "$TMPDIR/start-flag" && wait_until grep -q "] changed$" ../stderr) ||
+        { kill_job; exit 2; }
+    [ -n "${CONTROL:-}" ] || kill -KILL -- "-$(get_rank_node "$event_log" 0 pid)"
+    touch "$TMPDIR/end-flag"
+    exit_status=0
+    wait "$launcher_pid" || exit_status=$?
+    [ "$exit_status" = 0 ] || tail -n 1 ../stderr
+}
+
+for variant in input published-result; do
+    enter_variant_directory
+    if [ $variant = input ]; then
+        mkdir data
+        echo value > data/table
+        saved_command='cp -r data $TMPDIR/data'
+    else
+        saved_command='mkdir $TMPDIR/data && echo value > $TMPDIR/data/table && cp -r $TMPDIR/data data'
+    fi
+    run_with_node_failure "$saved_command" 'rm -r $TMPDIR/data && ln -s $PWD/data $TMPDIR/data'
+    check_value "status $exit_status, data/table: $(cat data/table 2> /dev/null || echo removed)" 'status 0, data/table: value'
+done
+[ "$failure_count" = 0 ]

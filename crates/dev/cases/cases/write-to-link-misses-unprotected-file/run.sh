@@ -1,6 +1,0 @@
-#!/bin/bash
-# The program hard-links a file of an unprotected directory into the launch directory, and appends to the new name. The first name
-# must get that write. CONTROL=1 appends to the first name.
-case_directory=$(dirname "$(realpath "$0")")
-export PYTHONPATH=$case_directory/../common PYTHONDONTWRITEBYTECODE=1
-exec python3 "$case_directory/case.py" "${1:?usage: run.sh RESPARE_BUILD_DIRECTORY}"
