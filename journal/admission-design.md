@@ -20,6 +20,6 @@ A node got a role as soon as it had joined, although its environment, memory or 
 - The requester of spares has claimed the directory and reports no fault of its mount, and each failure selects another.
 
 ## Limits
-- The ranks keep their environment on any node; see [the bug](bug-early-spare-environment-changes-result.md).
+- The ranks keep their environment on any node; see [the bug](bugs/early-spare-environment-changes-result.md).
 - Between the filling of the vacancies and the switch, a job without spares still depends on a complete launch.
 - The estimate of a restore uses the mean state of the workers, and disregards `--share-unwritten-pages`.

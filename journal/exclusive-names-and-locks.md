@@ -75,7 +75,7 @@ admit a waiting process, so it asks for the release with a marker. Case: `lock-r
 ## A suspended job
 
 On a network file system, 15 s without a heartbeat let `--continue` take over the output. A held lock alone proves nothing, because the
-server keeps that of a crashed host (`bug-nfs-lock-of-crashed-host-refuses-next-job.md`). Each agent now locks its own byte, so the locks can be counted. A
+server keeps that of a crashed host (`bugs/nfs-lock-of-crashed-host-refuses-next-job.md`). Each agent now locks its own byte, so the locks can be counted. A
 killed job leaves those of a few crashed hosts, and a suspended one leaves most. With most held, the next job waits 120 s, which
 exceeds the lease of NFS 4, and then refuses.
 

@@ -29,7 +29,7 @@ descriptor to another number, and its close consumed the error.
 
 `file-error-reaches-program` fails single operations of a script with every kind of call. It found that `cp` gives up after a failed
 `fstat`, which is now reported too. With more commands in the script, a sample of 296 of 4,022 faults found
-[one more wrong result](bug-stale-error-at-close-loses-write.md). Its other failures were faults before the first rank, which refuse the start.
+[one more wrong result](bugs/stale-error-at-close-loses-write.md). Its other failures were faults before the first rank, which refuse the start.
 
 ## The agent's own calls
 

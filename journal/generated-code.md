@@ -46,7 +46,7 @@ One function below `ftw`, `nftw` and `scandirat` has no exported entry. When the
 would add a filter at each `exec`, and turn off randomization for all children.
 
 ## Static tools
-bug-reads-escape-staging.md describes how the agent traces them.
+bugs/reads-escape-staging.md describes how the agent traces them.
 
 ## What is not trapped
 - Code on an executable stack, or in a writable segment of a library. glibc's own `mprotect` is ignored, because each

@@ -10,7 +10,7 @@ The invariant: without `--step-timeout`, elapsed time alone ends no job before `
   since the ranks of another can be idle.
 - The rollbacks still count as crashes. As interruptions they would skip the probe that replaces a node without a port.
 - One predicate, `is_any_rank_held`, pauses the timers while a cut holds, freezes or saves a rank, or the agent copies a file.
-  The timer for a hang [excepts the waits without a timeout](bug-hang-in-cut-is-never-detected.md#the-bug-returned).
+  The timer for a hang [excepts the waits without a timeout](bugs/hang-in-cut-is-never-detected.md#the-bug-returned).
 - With `--step-timeout` and images, the watchdog times the ranks outside MPI, and the detector the case that all wait or poll.
 
 ## Open

@@ -49,8 +49,8 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | J1 | fixed earlier | io-error-truncates-copy passes. |
 | J2, agent keeps its own environment | fixed | Case early-spare-environment-changes-result; the log carries the environment, so it needs no shared file system (that variant by reading). |
 | J3/H2 | no time | Needs a static UCX, and mpiexec has the same result; no case. |
-| J4 | no fix possible | By reading: the wrong result is a stop now; a counter and a parameter make the same calls (bug-resumed-rank-confuses-counter-and-parameter.md). |
-| J5 | no fix possible | By argument: a log line and flushed records are the same calls (bug-restart-writer-log-depends-on-epochs.md); the case stays. |
+| J4 | no fix possible | By reading: the wrong result is a stop now; a counter and a parameter make the same calls (bugs/resumed-rank-confuses-counter-and-parameter.md). |
+| J5 | no fix possible | By argument: a log line and flushed records are the same calls (bugs/restart-writer-log-depends-on-epochs.md); the case stays. |
 | J6 | no fix possible | After one read, touch and a copy of the same bytes leave equal states (run on ext4), and the manual defines both as a change; expected failure continue-reads-touched-input. |
 | J7 | fixed | The st_ctime part was fixed earlier; the remainder (a file edited during verify) is verify-overwrites-edited-file-without-birth-time. |
 | J8 | no fix possible | By reading: the kernel merges a pending SIGTERM and keeps only the first sender; not reproduced. |
@@ -82,12 +82,12 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | J33 | no time | Not attempted, no test. By reading, it needs a link made within the clock offset before the epoch. |
 | J34 | no time | By reading, change_staged_entry still has this race; it has no test. |
 | J35, H36 | no time | Not attempted; restore-changes-status-time-of-output still is an expected failure. |
-| J36/H41 | no fix possible | By reading: the real flag denies the agent the /proc files that a cut needs (bug-undumpable-rank-refused.md); no case. |
+| J36/H41 | no fix possible | By reading: the real flag denies the agent the /proc files that a cut needs (bugs/undumpable-rank-refused.md); no case. |
 | J37 | no fix possible | By reading, whoever owns .respare or may write the output directory can remove the job's files there anyway; nothing was run. |
 | J38 | no time | By reading: open per integration.md; new line in known-issues.md, no case. |
 | J39 | open with a test | By reading: regions-initialization-refused-only-at-first-failure; the rewritten input has a new line. |
 | J40 | no time | By reading: its journal remainder has no later fix; new line in known-issues.md, no case. |
-| J41 | attempt failed | A rollback discarded a user's edit, and was undone (bug-locked-counter-of-two-writers-ends-job.md). |
+| J41 | attempt failed | A rollback discarded a user's edit, and was undone (bugs/locked-counter-of-two-writers-ends-job.md). |
 | J42 | open with a test | append-to-removed-steering-file-ends-job; its other triggers were not run. |
 | J43 | fixed earlier | Case mpi-launcher-uses-replaced-respare-executable passes; verify was not checked. |
 | J44 | no fix possible | By reading: a corrupt shard is one more failure (corrupt-segment-counts-as-lost-shard); already in known-issues.md. |
@@ -153,7 +153,7 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | H35 (result near a timing table) | fixed | For a result with another layout than the rows: unit test varying_result_below_a_timing_table_is_nondeterministic (not run on the old code, nor on real models' logs). |
 | H37 | attempt failed | Rewriting the argument passed restored-process-id-argument-is-outdated, but changed an id that is used as a seed; undone. Full translation of ids was not built. |
 | H38 | no time | By reading: generated_file.rs still restores the offset; new line in known-issues.md, no case. |
-| H39 | no fix possible | By reading, one slow broadcast equals two signals (journal/bug-signal-deduplication-depends-on-clocks.md). |
+| H39 | no fix possible | By reading, one slow broadcast equals two signals (journal/bugs/signal-deduplication-depends-on-clocks.md). |
 | H40 | fixed | A restore queues a wrapper's UDP and Unix datagrams again, and warns of other queues or a changed source; ancillary data and empty datagrams behind the first are not kept (restore-discards-wrapper-datagram, restore-keeps-wrapper-datagram-queues). |
 | H42 | no time | By reading: a bug of the library; new line in known-issues.md, no case. |
 | H43 | open with a test | By reading: hung-file-system-blocks-local-file-calls. |
@@ -164,18 +164,18 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | H48 | no time | By reading: no later fix; the drain has a new line, and the node that counted as stopped was not examined. |
 | H49 | no time | By reading: no later fix; guarantees.md names the killed cleanup process, and known-issues.md both leaks. |
 | H50 | no fix possible | By reading: Slurm's SIGTERM can reach a task before respare has started in it. |
-| KL1 | attempt failed | An early claim showed a ready directory before its data; a last-epoch rollback passed the case but by reading risks restarts at a time limit (bug-lock-directory-of-last-epoch-is-merged.md). |
+| KL1 | attempt failed | An early claim showed a ready directory before its data; a last-epoch rollback passed the case but by reading risks restarts at a time limit (bugs/lock-directory-of-last-epoch-is-merged.md). |
 | KL2a (rollback undoes another process's write) | no fix possible | By reading, as before; now shown by rollback-undoes-foreign-append-to-rewritten-file. The variants with a lock, a mapping or a held file have no case of their own. |
 | KL3 | no fix possible | By reading: a file does not record its writers, and both versions are kept; new case verify-undoes-concurrent-rewrite. |
 | KL4 | attempt failed | Giving the name back duplicated a line, and keeping the old inode still fails paused-publisher-detaches-writer-after-job; both were built and run (see its journal file). |
 | KL5 | attempt failed | Fixed while the holder keeps the file open and the fenced agent lives (nfs-fenced-rename-removes-foreign-open-file passes); that fix fails nfs-fenced-rename-removes-closed-file. The removal of an unwritable empty directory was not attempted and has no case. |
 | KL6 | fixed | Under Slurm (slurm-continue-fences-suspended-job); without squeue nothing tells it from a crash, and known-issues.md says so. |
-| KL8c | attempt failed | Deferring every awaited lock starved other holders (3 of 3 timeouts of 8 s against 3 to 15 ms); bug-early-released-lock-shows-old-result.md. Lapsed locks of a dead node have no case of their own. |
+| KL8c | attempt failed | Deferring every awaited lock starved other holders (3 of 3 timeouts of 8 s against 3 to 15 ms); bugs/early-released-lock-shows-old-result.md. Lapsed locks of a dead node have no case of their own. |
 | KW1a | no time | Needs another architecture; no case. |
 | KW3a | no fix possible | By reading: a monitor and a finite loop make the same calls up to the cut; repeated-wrapper-loop-repeats-stdout stays. |
 | KW6 | attempt failed | An early epoch request was built, and version-limit-publishes-marker-before-pointer still failed, since its loop offers no cut; a program with cuts was not run. |
-| KW8b | no fix possible | By reading bug-shared-create-without-launcher-keeps-old-tail.md: a rank cannot tell its peers' bytes from the last run's. |
-| KW9b | no fix possible | By reading, the remedy for silent members is in; with all known members gone the seed's evidence equals a killed job's (journal/bug-restarted-voters-run-job-twice.md; seed-of-moved-job-runs-it-twice). |
+| KW8b | no fix possible | By reading bugs/shared-create-without-launcher-keeps-old-tail.md: a rank cannot tell its peers' bytes from the last run's. |
+| KW9b | no fix possible | By reading, the remedy for silent members is in; with all known members gone the seed's evidence equals a killed job's (journal/bugs/restarted-voters-run-job-twice.md; seed-of-moved-job-runs-it-twice). |
 | KW10 | attempt failed | Fixed for a rewrite in place with content (consumed-rewrite-appears-again passes); for a link on NFS, the st_ctime proof was built and lost a file after chmod -R (consumed-link-appears-again). |
 | KW14a | no fix possible | By reading: a renewed credential and a parameter have the same calls; repeated-initialization-sees-edited-private-file stays. |
 | IT1 | fixed earlier | By reading: traced, and fixed by 0dd2bd55. It passed in a full run of the tests under load. |
@@ -310,8 +310,8 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | continue-without-records-sees-removed-input | no fix possible | By reading: the copy equals the output of a job that has removed nothing; expected failure. |
 | copy-in-read-only-directory-undoes-chmod | no time | Not attempted; expected failure. |
 | damaged-worker-handshake-ends-job | fixed | Same fix; the case fails on the old build and passes. ask_members and carry_messages are unchanged (no case). |
-| dead-peer seed 3922 | fixed | Product bug; journal/bug-lost-worker-ends-job-during-other-repair.md |
-| descriptor of a changed outside file above 1 MiB | not real | Six variants gave the current content or a named stop, never the first version (bug-reopened-outside-input-keeps-first-version.md); the sentence is removed. |
+| dead-peer seed 3922 | fixed | Product bug; journal/bugs/lost-worker-ends-job-during-other-repair.md |
+| descriptor of a changed outside file above 1 MiB | not real | Six variants gave the current content or a named stop, never the first version (bugs/reopened-outside-input-keeps-first-version.md); the sentence is removed. |
 | detached-python-stdout-fails-mpi-init | fixed | By reading: the statement catches exceptions; the case fails without the fix, and has not run with it (the build timed out). |
 | directory with thousands of entries | fixed | large-directory-hides-time-of-outside-entry; the listing limit is removed, cost not measured. |
 | dropped-connections-disable-hang-detection | fixed | Every allgather error is reported as Interrupted by watch_exchange; the case fails on the old build and passes. |
@@ -355,20 +355,20 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | first-of-two-seeds-down-refuses-job | no fix possible | Still fails; its journal has the three-run argument (by reading). |
 | five regressions of the hard-link redirection | fixed | The redirection is undone; the five cases pass 3 of 3. |
 | flock-on-fuse-excludes-no-process | attempt failed | Taking the lock from the request passed the case, but kept a lock that dup2 had ended and lost it at a restore; undone (see its journal). |
-| forced cuts miss the ends of commands | fixed | For commands of up to 5 s (bug-command-loop-with-inherited-child-prevents-cuts.md). |
+| forced cuts miss the ends of commands | fixed | For commands of up to 5 s (bugs/command-loop-with-inherited-child-prevents-cuts.md). |
 | forced-cut-saves-hang-of-one-component | open with a test | No new attempt; it needs a second saved epoch (its journal file). |
 | freopen of stdin | fixed | It keeps the position (regions-freopen-rewinds-stdin). |
 | full-disk-skips-on-finish | fixed | That case passes; after the loss of the batch host, a full disk still skips the command. |
 | git clone from a temporary directory | fixed | git-clone-across-temporary-directory-fails, both directions; only the linking process sees equal inode numbers. |
 | host values and inline process ids after a restore | no time | New case restore-changes-inline-process-id; the host name, the time stamp counter and a partly read /proc file were not run. |
-| huge page on the preloaded library's tables | fixed | bug-memory-kill-behind-wrapper-counts-as-crash.md. |
+| huge page on the preloaded library's tables | fixed | bugs/memory-kill-behind-wrapper-counts-as-crash.md. |
 | hung-file-system-blocks-local-file-calls | open with a test | Not attempted. |
 | idle-connection-timeout-prevents-epochs | fixed | Keepalive on the tree's and the data plane's connections; the case fails on the old build and passes. |
 | inline writes after 192 libraries | not real | inline-append-of-late-library-is-undone passes on the build before this work; line removed. |
 | installed-respare-exceeds-file-size-limit | fixed | A regression of the copy in RAM; that case passes. |
 | ioctl and fgetxattr on a staged directory | fixed | rare-file-calls-differ; only ioctl queries are redirected, not Lustre's or setting ones. |
 | joined node's TMPDIR | no time | By reading it needs a translation of paths; no case. |
-| jump-out-of-stat-with-threads-prevents-epochs | no time | Nothing more was built; an earlier attempt moved the signal to another thread (bug-timeout-handler-runs-on-other-thread.md). |
+| jump-out-of-stat-with-threads-prevents-epochs | no time | Nothing more was built; an earlier attempt moved the signal to another thread (bugs/timeout-handler-runs-on-other-thread.md). |
 | ksh-exit-trap-makes-stop-signal-kill-wrapper | no fix possible | By reading its journal: only ksh's private memory tells the traps apart. |
 | lead: --failure-timeout 20m | fixed | Case long-failure-timeout-delays-start. |
 | lead: --join does not check the owner | fixed earlier | Cases join-adopts-environment-of-other-user and job-uses-other-users-job-directory. |
@@ -378,7 +378,7 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | lead: backoff of decide_spare_request | fixed | Case spare-request-backoff-outlasts-wait. |
 | lead: batch host crash just after a take-over | fixed earlier | By reading; case slurm-take-over-leaves-first-job-to-be-requeued. |
 | lead: CALL_COUNT after fork | fixed | Variant fork-during-call of rare-file-calls-differ. |
-| lead: check_short_write | fixed earlier | By reading: complete_write replaces it (bug-short-write-on-full-xfs-truncates-output.md). |
+| lead: check_short_write | fixed earlier | By reading: complete_write replaces it (bugs/short-write-on-full-xfs-truncates-output.md). |
 | lead: discard_stdout | fixed | Reproduced for a wrapper without an image (restart-writer-discards-wrapper-stdout); a static program's wrapper remains, by reading, without a test. |
 | lead: early redundancy_restored | no time | Not reproduced. |
 | lead: edited script runs its new text | not real | Reproduced with two take-overs and bash, which reads its script command by command; plain bash prints the new text too, and dash kept the first. The take-over's notice "keep the first version" is misleading there. |
@@ -391,11 +391,11 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | lead: hard-linked symbolic links in scratch directories | fixed | restore-splits-hard-linked-symbolic-link. |
 | lead: is_listed | no time | By reading: each absent name still relists a changed NFS directory outside a snapshot; not measured. |
 | lead: libraries loaded after the first epoch | fixed | Case library-loaded-after-first-epoch-is-not-held; open without a case: over 16 MiB, other users' libraries, and a wrapper's late program. |
-| lead: link_file on NFS | fixed earlier | By reading: a seal finds each descriptor's name by inode, so the file counts as open (bug-nfs-rename-loses-writes-of-other-host.md); not run above 16 KiB. |
+| lead: link_file on NFS | fixed earlier | By reading: a seal finds each descriptor's name by inode, so the file counts as open (bugs/nfs-rename-loses-writes-of-other-host.md); not run above 16 KiB. |
 | lead: long paths | open with a test | Not attempted; long-path-fails-in-staged-directory. |
 | lead: nftw | fixed | Variant linked-directory of rare-file-calls-differ. |
 | lead: only the outermost script is signaled | fixed | Case inner-wrapper-misses-trapped-signal; inner ksh, csh, zsh, subshells and SIGINT still miss it. |
-| lead: owner of .respare-undo-JOB/links | fixed | By reading: the owner check existed but accepted an absent directory, and now fails closed; no test for that race (journal/bug-append-log-directory-owner-race.md). |
+| lead: owner of .respare-undo-JOB/links | fixed | By reading: the owner check existed but accepted an absent directory, and now fails closed; no test for that race (journal/bugs/append-log-directory-owner-race.md). |
 | lead: PrivateData | fixed | Case slurm-private-node-data-refuses-start. |
 | lead: provide (mpi_inputs.rs) | fixed | restore-recreates-removed-mpi-init-directory. |
 | lead: reconnected inherited socket | fixed earlier | By reading: MPI's descriptors get FD_CLOEXEC, case background-command-inherits-mpi-descriptors. |
@@ -403,7 +403,7 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | lead: reply_with_copy | not real | No lost job: 4 ranks on a node recovered in 3.5 s with 150 open files each and 17 s with 600, at load 100, one run each; the scan per copy remains. |
 | lead: report_stdout ignores ENOSPC | fixed earlier | By reading: it warns and sets has_stdout_failed. |
 | lead: restore after recreated working directory | fixed | Reproduced; case recreated-working-directory-fails-restore. |
-| lead: rollback repeats chdir on old name | attempt failed | Redirecting repeated calls overwrote archived files, and was undone (bug-rollback-repeats-chdir-on-old-name.md). |
+| lead: rollback repeats chdir on old name | attempt failed | Redirecting repeated calls overwrote archived files, and was undone (bugs/rollback-repeats-chdir-on-old-name.md). |
 | lead: run_incarnations drops a signal | fixed | Case rejoining-agent-drops-signal. |
 | lead: scancel to different jobs becomes one signal | no fix possible | By reading: it is the 60 s window of H39, and equals one scancel of all jobs with late copies. |
 | lead: shrunk shared mapping | fixed | Case restore-loses-unmapped-pages; SIGBUS remains above 16 MiB of unmapped data. |
@@ -417,7 +417,7 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | lead: worker 0's journals | no time | By reading: up to 65,536 events per worker, about 2 GB at 128 workers by estimate; a job-wide limit would trade that for wrong order. |
 | library-error-of-one-spare-ends-job | fixed earlier | The per-node bound of d56e2830 covers libraries; the case passes 11 of 11. |
 | link from TMPDIR followed by a write | open with a test | A write to the temporary name now reaches the staged one (images); a write to the staged name still stops, as in write-to-moved-hard-link-ends-job. |
-| link-from-cache-misses-write | attempt failed | Following the cache's file emptied links after a rollback, and was undone (bug-link-from-cache-misses-write.md). |
+| link-from-cache-misses-write | attempt failed | Following the cache's file emptied links after a rollback, and was undone (bugs/link-from-cache-misses-write.md). |
 | link-from-unprotected-directory-misses-write | fixed | The staged link follows the file, also across a restore, unless it is open or has its own change. |
 | link-in-other-ranks-temporary-directory-ends-restore | fixed | That case passes. |
 | link-of-absent-temporary-file-gives-eexist | fixed | Found by a random test of links; that case passes. |
@@ -427,9 +427,9 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | log moved between checkpoint and publication | fixed | For a rename (log-moved-before-publication-ends-job); removal and gzip are open with a test (log-compressed-before-publication-ends-job). |
 | log-compressed-before-publication-ends-job | fixed | The case passes, also for an emptied log; a log that is open, or extended without O_APPEND, still ends the job. |
 | long-error-of-program-file-ends-job | attempt failed | An unbounded wait ended jobs with two faulty spares; the case is an expected failure. |
-| long-step: handovers cancelled | fixed | Heartbeat gap of 498 ms at a 500 ms suspicion timeout; journal/bug-postponed-heartbeat-cancels-handover.md |
+| long-step: handovers cancelled | fixed | Heartbeat gap of 498 ms at a 500 ms suspicion timeout; journal/bugs/postponed-heartbeat-cancels-handover.md |
 | long-step: job does not end | not real | Defect of the model, corrected with the check unchanged; same journal file |
-| missed chmod u+w | attempt failed | Publishing the strict mode let the write succeed, but the final mode was wrong, and by reading it breaks a repeated initialization; undone (bug-user-chmod-of-read-only-directory-is-missed.md). |
+| missed chmod u+w | attempt failed | Publishing the strict mode let the write succeed, but the final mode was wrong, and by reading it breaks a repeated initialization; undone (bugs/user-chmod-of-read-only-directory-is-missed.md). |
 | moved temporary directory without birth times | fixed | rollback-skips-moved-directory-without-birth-time passes; by reading, FUSE without birth times remains, without a case. |
 | moved-launch-directory-ends-job | open with a test | Not attempted. |
 | mpi-io-open-rereads-temporary-input | fixed | A rank hashes at most 64 MiB of whole temporary inputs, and samples later ones as before. |
@@ -439,11 +439,11 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | new: image overwrites an edited temporary input that a rank only reads | fixed | rollback-undoes-write-to-held-temporary-file. |
 | new: touch of another user's file ends the job | fixed | touch-of-foreign-file-ends-job. |
 | nfs-reinstalled-respare-kills-agents | fixed | That case passes. |
-| nfs-two-agents-take-over-event-lock | fixed | An exclusive link elects the one waiter that replaces an expired lock; the case passes (journal/bug-nfs-two-agents-take-over-event-lock.md). |
+| nfs-two-agents-take-over-event-lock | fixed | An exclusive link elects the one waiter that replaces an expired lock; the case passes (journal/bugs/nfs-two-agents-take-over-event-lock.md). |
 | no-epoch-after-mpi-finalize | open with a test | No attempt. |
 | old name of a renamed directory | attempt failed | One rename of the old directory was built, and deleted a user's new file (old-name-of-renamed-directory-is-partial). |
 | one-node Slurm job under sg | fixed | Case slurm-job-under-sg-writes-no-restart; the container half of that line stays open, and scancel --signal under sg still warns. |
-| open-hard-link-reads-stale-content | attempt failed | Its fix stopped a correct program and was undone (bug-open-hard-link-reads-stale-content.md); expected failure again. |
+| open-hard-link-reads-stale-content | attempt failed | Its fix stopped a correct program and was undone (bugs/open-hard-link-reads-stale-content.md); expected failure again. |
 | operator leads 1 to 4, core leads | no time | Not reproduced; by reading, the launcher's address now keeps its errno. |
 | outage-of-installation-kills-agents | fixed | That case passes. |
 | outside holder of a renamed and changed file | fixed | renamed-and-changed-file-detaches-writer, local file system only; truncation is open with a test (truncated-and-renamed-file-detaches-writer), and NFS limits remain. |
@@ -456,7 +456,7 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | partial hard links after loss of the publisher | fixed | For an interrupted or killed job (stopped-job-leaves-hard-link-outdated); during the job it is open with a test (unfound-hard-link-is-outdated-during-job). |
 | parts of a shared anonymous mapping | fixed | Case restore-loses-unmapped-pages. |
 | pending-wrapper-kill-hides-node-sigterm | fixed | A second signal probe outside the process group shows the merged SIGTERM; the case failed before and passed 10 of 10. |
-| planted_bugs runaway | fixed | A single voter repeated an ignored fence within one poll; journal/bug-planted-bug-exhausts-memory.md |
+| planted_bugs runaway | fixed | A single voter repeated an ignored fence within one poll; journal/bugs/planted-bug-exhausts-memory.md |
 | power loss during a publication | attempt failed | Syncing every version passes power-loss-leaves-incomplete-version (8.2 s instead of 7.2 s for 3,000 versions); that was undone for its estimated cost on slow disks. |
 | preserving-chown-exposes-foreign-group-file | fixed | A regression of that attempt; its case passes since the undo. |
 | private mapping of a removed file | attempt failed | large-private-mapping-discards-to-zeros now passes, as the limit follows the free memory; above it or under ulimit -d the bug stays (data-limit-discards-private-mapping-to-zeros). |
@@ -467,7 +467,7 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | reader-of-removed-input-link-misses-write | no time | The remainder of reader-of-removed-link-misses-write; that case. |
 | reader-of-removed-third-link-ends-job | fixed | A reader's copy goes only to a sole remaining name; that case passes. |
 | reader-of-removed-third-link-misses-write | attempt failed | The earlier fix ended a correct job with three names and was narrowed; expected failure. |
-| reads-escape-staging | attempt failed | The earlier attempt for executable stacks is in bug-reads-escape-staging.md; no new one. |
+| reads-escape-staging | attempt failed | The earlier attempt for executable stacks is in bugs/reads-escape-staging.md; no new one. |
 | recovery waits for a copy of open outputs | listed as open | Ran one job with a killed rank: generation 1 had a new full copy of an open 201 MiB file; by reading, plan's estimate_job omits it. output.md, performance.md, operations.md and known-issues.md say so. |
 | recreated-unprotected-file-overwrites-links | fixed | A source's id includes its file handle, and a file with neither that nor a birth time is no source; that case passes. |
 | reduction-order-differs-from-mpiexec | no fix possible | By reading: the argument in its journal file holds; the case stays. |
@@ -485,7 +485,7 @@ Each expected failure is listed once. "Attempt failed" includes a fix that left 
 | rename of a directory between a checkpoint and its publication | fixed | rename-during-publication-splits-working-directory (4 variants), for a directory that the program holds, and in the last epoch. |
 | rename of a directory: descriptor and unpublished changes | fixed | Descriptors follow, and unsealed changes roll back (held-directory-misses-user-rename); still by name with --output-directory, on FUSE, or if a 2 s search misses. |
 | rename-between-copied-links-removes-name | fixed | For unpublished names; the rest is rename-between-published-links-removes-name. |
-| rename-between-published-links-removes-name | attempt failed | The earlier attempt was undone (bug-rename-between-copied-links-removes-name.md); no new one, expected failure. |
+| rename-between-published-links-removes-name | attempt failed | The earlier attempt was undone (bugs/rename-between-copied-links-removes-name.md); no new one, expected failure. |
 | rename-during-publication-splits-former-working-directory | no fix possible | By reading: following a directory that the program has left would lose the files of a consumer that takes it; expected failure and its journal. |
 | renamed-file-loses-foreign-group | fixed | The published inode is kept; the case passed 10 of 10, and file-moved-out-of-setgid-directory-loses-group is its open remainder. |
 | reopened-file-keeps-flock-on-fuse | fixed | A regression of an attempt that is undone; the case passes. |

@@ -26,7 +26,7 @@ finds `lost` there prints nothing more. A hand-over uses the same replay as a lo
 What remains:
 
 - A crash or a pause between a write to stdout and its record repeats that one batch, of about 1 MiB at most,
-  unless the successor [finds it in the file](bug-slurm-take-over-repeats-last-stdout-batch.md).
+  unless the successor [finds it in the file](bugs/slurm-take-over-repeats-last-stdout-batch.md).
 - An acknowledgement waits for at most half a failure timeout, since an agent takes a late launcher for lost. A crash during a
   longer stall of the file system, or while the journal cannot be written, leaves a gap. The successor closes it after a timeout and warns.
 - Text in a filter's pipe dies with the batch host.

@@ -19,8 +19,8 @@ Not counted: partitioned and one-sided communication, nonblocking collectives, a
 that are loaded after `respare_init`. A late and an early message between the same two numbers still
 cancel. The cost per call (a mutex, a map and `MPI_Comm_rank`) is not measured.
 
-bug-regions-miss-crossing-messages.md has since closed the gaps other than a static or late MPI, and
-bug-regions-miss-crossing-in-late-library.md the latter.
+bugs/regions-miss-crossing-messages.md has since closed the gaps other than a static or late MPI, and
+bugs/regions-miss-crossing-in-late-library.md the latter.
 
 The test first hung with MPICH 5.0.2. Its UCX module loses messages to `MPI_ANY_SOURCE` under plain
 `mpiexec` too (3 of 3 runs, and 0 of 3 with libfabric), so the test selects libfabric there.

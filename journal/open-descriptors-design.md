@@ -17,7 +17,7 @@ only at the rank's own process.
 - A worker lists its open files when its own ranks have reached the cut, so a later rank can still rename one. Each contribution therefore
   says whether its worker has served a rename, and whether it has writers. If both occur, all workers list their files again.
   All ranks wait by then, so that happens once.
-- A held file whose published name the user has removed is [restored without a name](bug-moved-open-output-makes-epochs-unrestorable.md).
+- A held file whose published name the user has removed is [restored without a name](bugs/moved-open-output-makes-epochs-unrestorable.md).
 
 ## Rejected
 

@@ -34,4 +34,4 @@ Left: a busy process that never ends and holds a stream keeps the job running, a
 
 With a trap for `EXIT`, bash catches every fatal signal, so `SigCgt` does not show the other traps. If a wrapper catches
 SIGVTALRM, the agent therefore asks the wrapper's preloaded runtime, which raises the signal unless its action has the mask of bash's
-handler for fatal signals. Comparing the handlers was tried first, and [failed for ksh93](bug-ksh-wrapper-misses-trapped-signal.md).
+handler for fatal signals. Comparing the handlers was tried first, and [failed for ksh93](bugs/ksh-wrapper-misses-trapped-signal.md).

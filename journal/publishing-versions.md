@@ -100,7 +100,7 @@ a write, then looked like the user's change.
 
 | Option | Finding |
 |---|---|
-| Sync every step there | Each epoch took longer than the one before (`bug-second-mount-epochs-grow-without-bound.md`). |
+| Sync every step there | Each epoch took longer than the one before (`bugs/second-mount-epochs-grow-without-bound.md`). |
 | Trust an absence if the boot id has changed | It has always changed on another host, and says nothing about a file server. |
 | **Keep a marker and the intents on that file system too** | Chosen; `progress.rs`. It commits them in order with the steps, so they say exactly which steps it has lost. |
 

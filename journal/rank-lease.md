@@ -60,7 +60,7 @@ rank's lease ends before its successor's first unstaged write. T is the failure 
   earlier leases end 0.9 T after its election.
 - A fence for a refusal, a link or a drain can precede the expiry, and so can a new leader's fence of its predecessor. The leader marks a worker's lease as exclusive
   1.125 T after its last grant to any fenced node, which allows for clock rates that differ by 20%. Jobs with unprotected directories wait for that mark.
-- A grant that needs two slow round trips [expires on its way](bug-delayed-leader-suspends-all-ranks.md). Without unprotected directories, the ranks therefore also
+- A grant that needs two slow round trips [expires on its way](bugs/delayed-leader-suspends-all-ranks.md). Without unprotected directories, the ranks therefore also
   run for 0.75 T from the arrival of each extension in a steady series. With them, 2 T of late grants count as a broken link to the leader.
 - No timeout of the supervisor advances while the lease has expired.
 

@@ -16,7 +16,7 @@ with the script's own error.
 | Images of the wrapper only, and a new process for the program | It refuses static wrappers, other architectures, `setpriv`, and a monitor that holds a device, such as `nvidia-smi -l`. Those jobs work today, so the repetition would stay as a fallback. The program's repeated initialization would also still need the first versions of its files. |
 | Launch only the program again, from a record | Nothing would run the rest of the script on a spare. |
 | Give `$$`, `mktemp` and the clock their first values | `kill $$` and `/proc/$$` need the translation of process ids that only images have. |
-| Send a repeated append to `/dev/null` | Built earlier, and it lost data: bug-elected-background-process-loses-appends.md. |
+| Send a repeated append to `/dev/null` | Built earlier, and it lost data: bugs/elected-background-process-loses-appends.md. |
 | Stop at any change beside the program | It ends every job with a monitor. |
 | **Save how far the command had come, and compare** | Chosen. |
 

@@ -29,7 +29,7 @@ an active one (`inline-appends-repeated`).
 
 | Option | Result |
 |---|---|
-| Trap inline writes (af609e36) | Reverted: bug-inline-pipe-write-killed-by-sigsys.md, bug-startup-appends-of-child-repeated.md. |
+| Trap inline writes (af609e36) | Reverted: bugs/inline-pipe-write-killed-by-sigsys.md, bugs/startup-appends-of-child-repeated.md. |
 | Search the code for inline writes | A compiler can load the number of the call anywhere. Not built. |
 | inotify, or unprivileged fanotify | Neither names the writer. Not built. |
 | **Record the descriptor's offset at each append and close** | Chosen. Every append through a descriptor moves it, and no foreign one does. |
@@ -58,12 +58,12 @@ first rollback now notes in the new history that the logs were complete.
 ## Files that the job has created
 
 A rollback undid another process's change of such a file, as of a control file, although the job had not touched it since the cut. That rule served
-repeated wrapper scripts (bug-touched-scratch-file-survives-rollback.md), and images no longer repeat them. Now any change of the length or the time keeps
+repeated wrapper scripts (bugs/touched-scratch-file-survives-rollback.md), and images no longer repeat them. Now any change of the length or the time keeps
 the file (case `rollback-undoes-edit-of-created-temporary-file`).
 
 If the job has changed the file since the cut, the rollback still restores all of it. After a truncation, the repeated step would erase the other write in
 any case. A history would separate overwrites, but it would log each write to every scratch file, at 29 to 37 µs instead of 8
-(bug-rollback-undoes-concurrent-cache-append.md). No rollback can stop the job instead, since nothing shows that another process has written.
+(bugs/rollback-undoes-concurrent-cache-append.md). No rollback can stop the job instead, since nothing shows that another process has written.
 
 These were weighed later, and not built.
 

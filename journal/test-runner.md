@@ -121,7 +121,7 @@ rejected 1.3. A reviewer found a first replacement with 10 epochs weaker, and pr
 
 | Run | Commit | Host | Result |
 |---|---|---|---|
-| 26 | 0c843f44 | A warm build; idle | Cancelled after about 1,500 tests. `reader-republishes-outside-file` had failed ([its file](bug-reader-republishes-outside-file.md)). |
+| 26 | 0c843f44 | A warm build; idle | Cancelled after about 1,500 tests. `reader-republishes-outside-file` had failed ([its file](bugs/reader-republishes-outside-file.md)). |
 | 27 | b5d27181 | A warm build; one low-priority build beside it | All 2,091 passed, in 1,036 s. |
 
 With 20 epochs, the case of growing epochs fails on a build that has its bug, with 7 epochs at the timeout. On b5d27181 it passed 20 of 20 runs, five at a time, in 8 to 46 s.
@@ -139,6 +139,6 @@ All ran on 32 Zen 4 cores beside other builds and tests, the first two at load a
 
 | Commit | Result | Causes |
 |---|---|---|
-| fdd0b9c2 | 7 of 2,381 failed | Three met a full disk: another process had preallocated all free space for 30 s. Two of them printed `ENOSPC`; the third, in the same seconds, had an empty log. `wrong_kind_fails_the_job` was [a new bug](bug-background-command-inherits-mpi-descriptors.md). `planted_bugs` had an outdated pattern. The symptom of `local-git-clone-fails` had a varying hash, and [`lazily-freed-pages-lose-blocking-epoch`](bug-lazily-freed-pages-lose-blocking-epoch.md) showed its bug in another form. |
-| 5fbd75e7 | 6 of 2,437 failed | `shared_windows` with five libraries was [a new bug](bug-mapping-at-hinted-address-is-not-saved.md), and so was [the deadlock of `computing_rank`](bug-time-omits-cpu-time-before-restore.md). |
+| fdd0b9c2 | 7 of 2,381 failed | Three met a full disk: another process had preallocated all free space for 30 s. Two of them printed `ENOSPC`; the third, in the same seconds, had an empty log. `wrong_kind_fails_the_job` was [a new bug](bugs/background-command-inherits-mpi-descriptors.md). `planted_bugs` had an outdated pattern. The symptom of `local-git-clone-fails` had a varying hash, and [`lazily-freed-pages-lose-blocking-epoch`](bugs/lazily-freed-pages-lose-blocking-epoch.md) showed its bug in another form. |
+| 5fbd75e7 | 6 of 2,437 failed | `shared_windows` with five libraries was [a new bug](bugs/mapping-at-hinted-address-is-not-saved.md), and so was [the deadlock of `computing_rank`](bugs/time-omits-cpu-time-before-restore.md). |
 | d2d0f322 | 6 of 2,462 failed | The expected symptoms of four new cases, `listing-keeps-released-directory-lock` among them, ended with a line of their report that the cases do not print. `lazily-freed-pages-lose-blocking-epoch` passed at the edge of its memory limit. `version-limit-publishes-marker-before-pointer` exceeded its own 80 s timeout; it takes 54 s on 4d09dfa5 and 60 s here, and now waits for the job's exit. |

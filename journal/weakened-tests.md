@@ -11,10 +11,10 @@ unless its reason gives a run. Runs of the simulator start at seed 1.
 | Simulator, `--focus take-over` | Lost its long steps after failures (995db13c) | Weaker, restored | The checker was at fault; see [below](#long-steps-in-a-take-over). `--focus long-step-take-over` has them. |
 | `a_signal_may_follow_the_cut_of_an_epoch_whose_commit_opens_the_next` | A search without a shared file system replaced its seed (66209e2a) | Design | The check of the mounts now separates the commit from the opening. The test still requires the mark of exactly that transition. 1,000 such schedules, mostly with a shared file system, had no violation. |
 | Five simulator tests with pinned seeds | Any later seed may reach the mark (60ccf467, 66209e2a) | Weaker, not restored | Any new message changes a seed's schedule, so no seed can keep a scenario. Two marks name their scenario. `ShardLostOnLiveNode`, `FaultyNodeLeft` and `NodeDrained` do not, so those three tests need planted bugs. |
-| Simulator, "fenced without a fault" | One excuse per outage with write errors (2830d4e7), and one for repeated rank failures (40e3db60) | Weaker, narrowed; an open bug | The second is the promised replacement. The first covered any node at any later time, and now only a worker during such an outage. Without it, 90 of 1,500 schedules fail: [the bug](bug-write-errors-of-site-fence-healthy-worker.md). |
+| Simulator, "fenced without a fault" | One excuse per outage with write errors (2830d4e7), and one for repeated rank failures (40e3db60) | Weaker, narrowed; an open bug | The second is the promised replacement. The first covered any node at any later time, and now only a worker during such an outage. Without it, 90 of 1,500 schedules fail: [the bug](bugs/write-errors-of-site-fence-healthy-worker.md). |
 | The same check | Excuses the second fence of a faulty host (ba6ef782, b127c1bf) | As strict | The host has an injected, permanent fault. The job cannot avoid a node that it has never seen fail, and the check still rejects a marked node that is preferred to a healthy one. |
 | Simulator, retry of an aborted epoch | Not checked across a rollback in the same transition (3b24fe8c) | As strict | A rollback in its own transition has always ended that deadline. Without the exception, 4,400 schedules had no violation. |
-| Simulator, outages | Share a budget of 5/9 of the timeout (3b24fe8c); a seventh more for the recovery from write errors (e8c671fc) | Weaker, not restored | With 3/4 for each, 1 of 1,500 schedules ended by the timeout, before the fix of [the bug that adds outages up](bug-short-file-system-outages-add-up.md). Only errors that the probe misses should still share the budget. Without the seventh, 1,500 schedules had no violation. It stays, since only a delayed restart can find that such errors have ended. |
+| Simulator, outages | Share a budget of 5/9 of the timeout (3b24fe8c); a seventh more for the recovery from write errors (e8c671fc) | Weaker, not restored | With 3/4 for each, 1 of 1,500 schedules ended by the timeout, before the fix of [the bug that adds outages up](bugs/short-file-system-outages-add-up.md). Only errors that the probe misses should still share the budget. Without the seventh, 1,500 schedules had no violation. It stays, since only a delayed restart can find that such errors have ended. |
 | Simulator, end during an outage | Accepts both in one transition (c073c656) | As strict | It needs SIGTERM or the timeout of a permanent outage, and the injector sends SIGTERM only in such an outage. |
 | Simulator, tolerance in a handover | Accepts a stop without a majority of the previous voters (3ff4704c, a0fca928) | Design | Joint consensus needs that majority, as the guarantees say. Requiring more than m failures as well gave no violation in 1,900 schedules, nor did counting only the broken links of those voters in 8,000; neither is adopted. The case `drained-voters-still-needed-after-fence-event` tests the end of that time. |
 | Simulator and harness, too few nodes | Accept status 3; a broken link and a replaced voter count (66209e2a, 9ccc6123) | Design | With parity on the workers, a job can run out of nodes within m failures, a broken link costs a node, and a lost vote weakens the quorum. Without the last two counts, 4,400 schedules had no violation. |
@@ -29,12 +29,12 @@ unless its reason gives a run. Runs of the simulator start at seed 1.
 | `interruption-during-recovery-loses-saved-stdout` | No forced cuts (66209e2a) | Design | A forced cut between a file and its line is a right state, which the exact comparison would reject. |
 | `kill_with_the_final_output_half_published` | Writes its files after `MPI_Finalize` (eaa786e5) | As strict | Only so are they all in the final epoch, which is its subject. |
 | Reference runs | A barrier for Intel MPI; three fixed results (dc07c5db, 0f2a4f42) | As strict | The runs under respare and the expected values are the same. |
-| `restore-changes-unlisted-kernel-state` | Lost `st_ctime`, `d_ino` and the directory's time (16616c59) | Weaker, restored; an open bug | It compares values within one run, so the commit's reason does not apply: [the bug](bug-restore-changes-status-time-of-output.md). |
-| `moved-temporary-hard-link-split`, `mapping-misses-user-edit` | Require a stop (21531aa5, 473bb7bf) | Weaker, restored; open bugs | `mpiexec` gives a result: [the link](bug-write-to-moved-hard-link-ends-job.md), [the mapping](bug-edit-of-mapped-input-ends-job.md). |
+| `restore-changes-unlisted-kernel-state` | Lost `st_ctime`, `d_ino` and the directory's time (16616c59) | Weaker, restored; an open bug | It compares values within one run, so the commit's reason does not apply: [the bug](bugs/restore-changes-status-time-of-output.md). |
+| `moved-temporary-hard-link-split`, `mapping-misses-user-edit` | Require a stop (21531aa5, 473bb7bf) | Weaker, restored; open bugs | `mpiexec` gives a result: [the link](bugs/write-to-moved-hard-link-ends-job.md), [the mapping](bugs/edit-of-mapped-input-ends-job.md). |
 | `verify-overwrites-input-through-moved-hard-link`, `continue-ignores-edit-after-output-copy` | Accept or require a stop (21531aa5, d94df5f1) | As strict; design | The first still requires the user's file. In the second, the copy has destroyed the times that could decide. |
 | `resumed-rank-confuses-counter-and-parameter`, `lock-lapses-during-recovery`, `resumed-rank-tells-inputs-from-histories` | Require a stop, or read no counter (66209e2a) | Design | A counter and a parameter make the same calls, and a lock ends with its node. `regions-initialization-refused-only-at-first-failure` tests that the refusal comes too late. |
 | `exclusive-create-not-exclusive-with-other-process`, `unpublished-file-flock-not-exclusive` | The other process may win (66209e2a) | Design | The results must equal a plain run in which it came first, so both cannot win. |
-| `linked-scratch-directory-with-regions` | Deleted (66209e2a) | Weaker, restored; an open bug | One variant passes. The other is [a regression](bug-write-through-scratch-link-ends-regions-job.md). |
+| `linked-scratch-directory-with-regions` | Deleted (66209e2a) | Weaker, restored; an open bug | One variant passes. The other is [a regression](bugs/write-through-scratch-link-ends-regions-job.md). |
 | Wrappers under images | No FIFO in the launch directory, `--regid` or `unshare --time` (ca1970cd, 7843748b, 66209e2a) | Design | The manual refuses a FIFO in a staged directory, and another test has one in `/tmp`. With `--regid`, the run under `mpiexec` fails in `MPI_Init` (1 run). A preloaded library gives the same clocks. |
 | `inline-write-survives-rollback` | Kills only an idle rank (a64c2fdb) | Weaker, not restored | A child that dies between its `open` and its first write invalidates the write log. The known issues list that loss with its warning, but it has no case. |
 | `repeated-wrapper-is-exact-or-ends-job` | A looser precondition, and a gate (56c7a6a1, 72fd508d, 7b34ae6f) | As strict | The assertions are the same, and the gate enforces the order that the case had assumed. |

@@ -94,7 +94,7 @@ pub enum Mark {
     TakenOverWithoutParityNode,
     LaunchWithLearnersCancelled,
     MemberRelocated,
-    /// An open bug; see journal/bug-write-errors-of-site-fence-healthy-worker.md.
+    /// An open bug; see journal/bugs/write-errors-of-site-fence-healthy-worker.md.
     HealthyWriterReplaced,
     // Those of `Focus::Outages`.
     WaitedForNetwork,

@@ -159,7 +159,7 @@ fn a_faulty_host_is_replaced_and_an_outage_is_outlasted() {
     assert_eq!(Vec::from_iter(counts.filter(|&(_, count)| count == 0)), []);
 }
 
-/// An expected failure: journal/bug-write-errors-of-site-fence-healthy-worker.md.
+/// An expected failure: journal/bugs/write-errors-of-site-fence-healthy-worker.md.
 #[test]
 #[should_panic(expected = "a healthy worker is fenced")]
 fn write_errors_of_all_hosts_fence_no_worker() {
