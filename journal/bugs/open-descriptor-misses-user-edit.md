@@ -17,7 +17,7 @@ A working copy was compared with its original only at a call with its path, and 
 The first `read`, `pread` or stream read after an `open`, and the first in each later second, lets the agent update an
 unchanged copy in place. Ending the job at `close` was rejected, since an edit between the read and the close is
 harmless. Later reads in one second, inherited and duplicated descriptors, and files that the job has replaced have their own
-entries, journal/bug-*-misses-user-edit.md.
+entries, journal/bugs/*-misses-user-edit.md.
 
 ## Cost
 
