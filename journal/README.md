@@ -49,6 +49,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [Liveness of the agent](agent-liveness.md)
 - [Whether a job has ended](discovery-design.md)
 - [Failure detection under overload](failure-detection.md)
+- [Transfers that last long](long-transfers.md)
 - [One policy for faults that kill no node](fault-policy.md)
 - [Detecting a job that hangs in MPI](hang-detection.md)
 - [What may count as a hang](hang-timers-design.md)

@@ -94,6 +94,8 @@ pub enum Mark {
     TakenOverWithoutParityNode,
     LaunchWithLearnersCancelled,
     MemberRelocated,
+    LongTransferCompleted,
+    SaveAbandonedAtProgramEnd,
     /// An open bug; see journal/bugs/write-errors-of-site-fence-healthy-worker.md.
     HealthyWriterReplaced,
     // Those of `Focus::Outages`.

@@ -11,6 +11,7 @@ use strum::IntoEnumIterator;
 
 use crate::injector::FaultKind;
 use crate::model::host_faults::HostFault;
+use crate::model::links::LinkRates;
 use crate::model::program::{Defect, Program};
 use crate::{Mark, TIMEOUT, Time};
 
@@ -60,6 +61,8 @@ pub enum Focus {
     Outages,
     /// Long jobs with more losses than spares, whose requested nodes come late or never.
     NoSpares,
+    /// Transfers that last for up to 300 failure timeouts, over links of unequal rates.
+    LongTransfers,
 }
 
 #[derive(Clone, Debug)]
@@ -87,6 +90,8 @@ pub struct Scenario {
     pub(crate) max_latency: Time,
     /// The longest copy, transfer or publication.
     pub(crate) max_operation_time: Time,
+    /// If present, these determine the time of a transfer instead.
+    pub(crate) link_rates: Option<LinkRates>,
     pub(crate) scrub_interval: Option<Time>,
     pub(crate) fault_kinds: Vec<FaultKind>,
     pub(crate) fault_count: u32,
@@ -166,6 +171,7 @@ impl Scenario {
             max_clock_skew: choose_value(random, &[0.0, 0.001, 0.1]),
             max_latency: choose_time(random, TIMEOUT / 32),
             max_operation_time: choose_time(random, 2 * TIMEOUT),
+            link_rates: None,
             scrub_interval: random.bool().then(|| random.u64(TIMEOUT..8 * TIMEOUT)),
             fault_kinds,
             fault_count: if is_long { 100 } else { choose_value(random, &[1, 2, 3, 5, 8, 16]) },
@@ -257,6 +263,25 @@ impl Scenario {
         self
     }
 
+    /// Returns the longest time of a transfer over healthy links with a limited rate.
+    pub(crate) fn get_max_link_time(&self) -> Time {
+        self.link_rates.as_ref().map_or(0, LinkRates::get_max_transfer_time)
+    }
+
+    fn limit_links(mut self, random: &mut Rng) -> Self {
+        self.link_rates = Some(LinkRates::generate(random, self.host_count));
+        let link_time = self.get_max_link_time();
+        self.job.checkpoint_interval = CheckpointInterval::Fixed(Duration::from_micros(link_time));
+        self.program.step_time = random.u64(TIMEOUT / 2..2 * TIMEOUT);
+        self.program.step_count = random.u64(link_time..3 * link_time) / self.program.step_time;
+        self.program.defect = None;
+        self.profile = choose_value(random, &[Profile::FaultFree, Profile::WithinTolerance]);
+        self.fault_kinds = FaultKind::iter().filter(|kind| kind.is_allowed(self.profile)).collect();
+        self.fault_count = random.u32(..4);
+        (self.fault_deadline, self.mean_fault_interval) = (4 * link_time, link_time);
+        self
+    }
+
     fn apply_focus(mut self, focus: Focus, random: &mut Rng) -> Self {
         use FaultKind::{Crash, Partition, Pause, PowerLoss};
         use Mark::*;
@@ -271,6 +296,7 @@ impl Scenario {
             }
             Focus::Outages => return self.add_host_faults(random),
             Focus::NoSpares => return self.exhaust_spares(random),
+            Focus::LongTransfers => return self.limit_links(random),
             Focus::Start | Focus::LargeStart | Focus::SecondGroup => {
                 vec![NodesPlaced, LearnerAdded, VoterPromoted, JobEstablished]
             }
@@ -339,7 +365,7 @@ impl Scenario {
 }
 
 fn generate_layout(random: &mut Rng, seed: u64, focus: Focus) -> Layout {
-    if seed.is_multiple_of(LARGEST_JOB_PERIOD) {
+    if seed.is_multiple_of(LARGEST_JOB_PERIOD) && focus != Focus::LongTransfers {
         let (stripe_width, parity_count, spare_count) = (16, 2, 16);
         return Layout {
             rank_count: 896,
@@ -353,6 +379,7 @@ fn generate_layout(random: &mut Rng, seed: u64, focus: Focus) -> Layout {
     let worker_count = match random.u32(..1000) {
         _ if focus == Focus::LargeStart => random.u32(17..=80),
         _ if matches!(focus, Focus::NoSpares | Focus::Neighbors) => random.u32(3..=12),
+        _ if focus == Focus::LongTransfers => random.u32(2..=8),
         0 => random.u32(33..=128),
         1..=30 => random.u32(9..=32),
         _ => random.u32(1..=8),

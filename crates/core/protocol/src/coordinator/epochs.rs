@@ -168,6 +168,11 @@ impl Coordinator {
                 Some(&EpochProgress::Encoding { state_bytes }) => {
                     shard_bytes = shard_bytes.max(state_bytes)
                 }
+                // The workers acknowledge before the parity nodes do.
+                Some(EpochProgress::Acknowledged(Acknowledgement {
+                    snapshot: Some(snapshot),
+                    ..
+                })) => shard_bytes = shard_bytes.max(snapshot.state_bytes),
                 _ => {}
             }
         }
@@ -194,7 +199,20 @@ impl Coordinator {
         if elapsed >= deadline {
             return abort(AbortCause::Deadline, "it missed its deadline");
         }
+        if self.is_epoch_obsolete(view, open) {
+            return abort(AbortCause::Refused, "the program has ended");
+        }
         None
+    }
+
+    /// Returns whether `open` only delays the final epoch. A save that is about to end still counts.
+    fn is_epoch_obsolete(&mut self, View { state, now, .. }: View, open: OpenEpoch) -> bool {
+        open.purpose == EpochPurpose::Periodic
+            && self.epoch_timers.cut.get_elapsed(open.epoch, now)
+                >= state.config.get_suspicion_timeout()
+            && self.get_ranks_reports(state).all(|ranks| ranks.is_some_and(|it| it.has_exited))
+            && self.find_rank_failure(state).is_none()
+            && !self.has_unconfirmed_termination(state, |report| report.has_direct_termination)
     }
 
     /// Returns the part of the time since the choice of the cut that counts for the transfer deadline.

@@ -55,6 +55,7 @@ impl Checker<'_> {
                 check_take_over(previous, state);
                 check_relocation(previous, state);
                 self.check_outage(context, host, previous, state);
+                self.check_long_transfers(context, host, previous, state);
                 if previous.saved != state.saved && self.lead.is_beyond_deadline(context.scenario) {
                     context.record_mark(Mark::SavedAfterLongCatchUp, host);
                 }
@@ -187,7 +188,12 @@ impl Checker<'_> {
 
     /// Returns the time by which the job must have recovered from all faults so far.
     pub fn get_recovery_deadline(&self) -> Time {
-        self.faulted_at.map_or(0, |time| time.max(self.healed_at) + RECOVERY_TIMEOUT)
+        self.faulted_at.map_or(0, |time| time.max(self.healed_at) + self.get_recovery_timeout())
+    }
+
+    /// A recovery can need the rebuild of a worker, that of the parity, an epoch and a handover.
+    fn get_recovery_timeout(&self) -> Time {
+        RECOVERY_TIMEOUT + 4 * self.scenario.get_max_link_time()
     }
 
     /// Checks, at the commit that leads to `state`, that a job without recent faults saves an epoch
@@ -201,6 +207,7 @@ impl Checker<'_> {
         if let CheckpointInterval::Fixed(interval) = scenario.job.checkpoint_interval {
             let limit = 2 * interval.as_micros() as Time
                 + 10 * scenario.max_operation_time
+                + scenario.get_max_link_time()
                 + lead_time
                 + 2 * TIMEOUT;
             assert!(
@@ -214,13 +221,13 @@ impl Checker<'_> {
             elapsed == 0
                 || !is_degraded
                 || state.get_available_spares().next().is_none()
-                || now < self.reconfigured_at + RECOVERY_TIMEOUT,
+                || now < self.reconfigured_at + self.get_recovery_timeout(),
             "liveness: the redundancy is not restored although a spare is available"
         );
         self.steady_commit_count = if elapsed == 0 { 0 } else { self.steady_commit_count + 1 };
         assert!(
             elapsed == 0
-                || now < self.reconfigured_at + RECOVERY_TIMEOUT
+                || now < self.reconfigured_at + self.get_recovery_timeout()
                 || scenario.has_long_steps && self.steady_commit_count <= TAKE_OVER_COMMIT_COUNT
                 || self.tolerance.has_permanent_impairment()
                 || !has_waiting_launch(state),

@@ -12,6 +12,7 @@ mod seeds;
 mod services;
 mod shards;
 mod tolerance;
+mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -90,6 +91,10 @@ pub struct Checker<'a> {
     last_resort_workers: BTreeSet<Incarnation>,
     permanent_outage_at: Option<Time>,
     has_outage_timed_out: bool,
+    /// When a transfer over links with a limited rate last advanced.
+    pub payload_moved_at: Option<Time>,
+    /// When the ranks of a worker last exited.
+    pub ranks_exited_at: Time,
 }
 
 impl<'a> Checker<'a> {
@@ -131,6 +136,8 @@ impl<'a> Checker<'a> {
             last_resort_workers: BTreeSet::new(),
             permanent_outage_at: None,
             has_outage_timed_out: false,
+            payload_moved_at: None,
+            ranks_exited_at: 0,
         }
     }
 

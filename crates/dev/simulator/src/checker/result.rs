@@ -14,6 +14,8 @@ use crate::{Mark, TIMEOUT, Time};
 const COMPLETION_TIMEOUT: Time = 200 * TIMEOUT;
 /// The longest time for one step and a blocking checkpoint after it.
 const MAX_STEP_TIME: Time = 8 * TIMEOUT;
+/// The transfers of one recovery, and the epochs of `Focus::LongTransfers`.
+const MAX_LONG_TRANSFER_COUNT: Time = 12;
 
 impl Checker<'_> {
     pub fn check_deadline(&mut self, now: Time, has_agents: bool) {
@@ -25,7 +27,9 @@ impl Checker<'_> {
         // Rollbacks repeat some of the long steps.
         let long_step_time =
             2 * program.get_max_step_time() * Time::from(self.scenario.has_long_steps);
-        let timeout = COMPLETION_TIMEOUT + program.step_count * (MAX_STEP_TIME + long_step_time);
+        let timeout = COMPLETION_TIMEOUT
+            + program.step_count * (MAX_STEP_TIME + long_step_time)
+            + MAX_LONG_TRANSFER_COUNT * self.scenario.get_max_link_time();
         assert!(
             now < self.healed_at.max(self.idle_until) + timeout,
             "liveness: the job does not end"

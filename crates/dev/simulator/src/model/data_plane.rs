@@ -11,10 +11,11 @@ use respare_types::transfer::{
 };
 
 use super::agent::get_host_index;
+use super::links::FLOW_POLL_INTERVAL;
 use super::pieces::compute_codewords;
 use super::shard::{Manifest, Shard, ShardHandle};
 use crate::simulation::{AgentEvent, Event, Simulation};
-use crate::{HostIndex, Mark, TIMEOUT, Time};
+use crate::{HostIndex, Mark, Time};
 
 type TransferResult = Result<TransferOutcome<ShardHandle>, TransferError>;
 
@@ -195,20 +196,19 @@ impl Simulation<'_> {
             && (self.network.partitions.is_empty() || hosts().all(is_connected))
             && let Some(results) = compute_results(own, &requests)
         {
+            if self.is_limited_by_links(host, own) {
+                let request = own.clone();
+                if !self.move_payload(host, &request) {
+                    return self.schedule_transfer_poll(host, now + FLOW_POLL_INTERVAL);
+                }
+                return self.complete_transfer(results);
+            }
             if own.pieces.is_some() && own.expected_digest.is_some() {
                 self.context.record_mark(Mark::RebuiltFromPieces, host);
             } else if own.pieces.is_none() && compute_incremental_parity(own, &requests).is_some() {
                 self.context.record_mark(Mark::IncrementalEncoding, host);
             }
-            for (peer, outcome) in results {
-                let is_reset =
-                    now < self.network.unreliable_until && self.context.random.u32(..8) == 0;
-                self.decide_transfer(
-                    get_host_index(peer.incarnation),
-                    if is_reset { create_interruption() } else { Ok(outcome) },
-                );
-            }
-            return;
+            return self.complete_transfer(results);
         }
         // A participant that has exited causes an error only if its connection was established.
         let has_exited = |participant: &Participant| {
@@ -218,7 +218,18 @@ impl Simulation<'_> {
         if participants().any(has_exited) && self.context.random.bool() {
             return self.decide_transfer(host, create_interruption());
         }
-        self.schedule_transfer_poll(host, now + TIMEOUT / 3);
+        self.schedule_transfer_poll(host, now + FLOW_POLL_INTERVAL);
+    }
+
+    fn complete_transfer(&mut self, outcomes: Outcomes) {
+        for (peer, outcome) in outcomes {
+            let is_reset = self.context.now < self.network.unreliable_until
+                && self.context.random.u32(..8) == 0;
+            self.decide_transfer(
+                get_host_index(peer.incarnation),
+                if is_reset { create_interruption() } else { Ok(outcome) },
+            );
+        }
     }
 }
 

@@ -4,6 +4,7 @@ pub mod agent;
 pub mod data_plane;
 pub mod host_faults;
 mod launches;
+pub mod links;
 pub mod network;
 pub mod pieces;
 pub mod program;

@@ -4,6 +4,7 @@ use respare_protocol::{AddressFailure, Input, Message};
 use respare_types::{Incarnation, Peer};
 
 use super::agent::{Host, get_address, get_host_index};
+use super::links::Flows;
 use crate::scenario::choose_time;
 use crate::simulation::{AgentEvent, Event, Simulation};
 use crate::{HostIndex, NEVER, TIMEOUT, Time};
@@ -38,6 +39,7 @@ pub struct Network {
     pub partitions: Vec<Partition>,
     /// Until this time, messages are lost, repeated and delayed, and transfers are interrupted.
     pub unreliable_until: Time,
+    pub flows: Flows,
     /// By destination and source: whether the source has a connection, whose end it notices.
     connections: Vec<Vec<bool>>,
 }
@@ -45,7 +47,7 @@ pub struct Network {
 impl Network {
     pub fn new(host_count: usize) -> Self {
         let connections = vec![vec![false; host_count]; host_count];
-        Self { partitions: Vec::new(), unreliable_until: 0, connections }
+        Self { partitions: Vec::new(), unreliable_until: 0, flows: Flows::default(), connections }
     }
 
     fn find_partition(

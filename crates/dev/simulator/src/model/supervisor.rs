@@ -292,6 +292,8 @@ fn describe_snapshot(
         }
         _ => content.step,
     };
+    let links = context.scenario.link_rates.as_ref().filter(|_| !is_final);
+    let length = links.map_or(length, |links| links.shard_bytes);
     let summary = SnapshotSummary {
         previous_slowdown: None,
         has_left_barrier: false,
@@ -385,6 +387,7 @@ impl Simulation<'_> {
             }
             if matches!(event, RankEvent::Exited { .. }) {
                 context.record_mark(Mark::RanksExited, host);
+                self.checker.ranks_exited_at = now;
             }
             supervisor.last_event_at = supervisor.last_event_at.max(context.choose_arrival_time());
             context.schedule_input(supervisor.last_event_at, incarnation, Input::Rank(event));
