@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 use crate::Service;
 
 /// Agents connect only if their versions are equal.
-pub const PROTOCOL_VERSION: u32 = 8;
+pub const PROTOCOL_VERSION: u32 = 9;
 const MAGIC: &[u8; 8] = b"respare\0";
 const BODY_BYTES: usize = 96;
 
