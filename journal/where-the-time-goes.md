@@ -1,6 +1,39 @@
 # Where the time goes
 
-The main job has 4,096 ranks of 2 GB, which is 8 TB. No cluster was available, so **this is one machine**: a virtual one with 32 AMD EPYC
+The main job has 4,096 ranks of 2 GB, which is 8 TB. Its unit is a stripe of 64 workers.
+
+## A stripe on 70 machines, at ab02e507
+
+64 workers and 2 parity nodes, with 4 cores and 16 GiB each. Two ranks of 2 GB per worker are 257 GB, and three are 385 GB. The traffic passes through
+user-space tunnels on those cores, and the hypervisor took up to 47% of the worst machine. Plain TCP among all of them moved 158 MB/s each, measured once; the transfers' limits use that, and the cut's is the fastest rank's copy.
+Two jobs ran to their end, through seven replaced workers, and gave the right digest. A third was stopped for a mistake in its set-up.
+
+| Seconds | Limit | 50% | 90% | Last | The program loses | Median host: user, kernel, idle |
+|---|---|---|---|---|---|---|
+| Cut, background | 0.1 | 0.6-0.9 | 0.7-1.0 | 0.9-1.9 | | |
+| Save of 78%, background | 20 | 19.3, 21.9 | +0.02 | +0.08 | **17.6, 15.9** | 11%, 60%, 23% |
+| Save of 100%, background | 26 | 23.6, 25.2 | +0.02 | +0.06 | **21.2, 22.6** | 9%, 62%, 23% |
+| Save of 78%, blocking, 3 ranks | 30 | 26.0, 37.9 | +0.02 | +0.09 | 27.4, 39.0 | 5%, 30%, 61% |
+| Rebuild | 25 | 22.0, 25.6, 29.0, 29.4, 36.4 | +0.01 | +0.03 | 0.5 more | 13%, 54%, 29% |
+| Rebuild of two, 3 ranks | 38 | 49.9 | +0.02 | +0.05 | 0.7 more | 18%, 68%, 10% |
+| Rebuild, one source at 62 MB/s | 25 | **91.1** | +0.01 | +0.04 | | 13%, 45%, 40% |
+
+No time went to a disk. The kernel's share includes the ranks' polling. A transfer is one pipeline, so the slowest machine sets everybody's pace, and no tail shows.
+
+| Fault | Evidence |
+|---|---|
+| A healthy node is fenced during a save | 3 of 10 background saves, 7 to 9 s in, for a "broken link" to 2 to 5 nodes. One such node had lost up to half of its CPU time to the hypervisor, and was moving over 100 MB/s each way. Not reproduced on one host. |
+| A first save of over 30 s is discarded as it completes | 2 of 2, after 74 and 82 s. By reading: `decide_open_epoch` takes the size from the nodes that are still encoding, so the deadline collapses once the workers have acknowledged. Not reproduced on one host. |
+| A background save costs its whole duration | The median step grows from 0.05 s to 0.13-0.57 s. `measure_stripe.py` shows the same without tunnels. |
+| The first estimates of that cost are a fifth of it | 3.4 to 4.5 s, against 17.6 to 22.6 s |
+| A rebuild waits for a slow source that it does not need | The stripe had 65 sources, and needs 64. |
+| A finished job waits for its running save | 24 s |
+| A spare that cannot restore is found only after its rebuild | It lacked the working directory. That cost 26 s, and a second rebuild. |
+| "waiting for more agents" omits that 12 were refused, and why | Only their own stderr says so. |
+
+## One machine
+
+The remaining sections ran on **one machine**: a virtual one with 32 AMD EPYC
 CPUs, 128 GiB and Open MPI 4.1.4, otherwise idle. All "nodes" are processes on it. They share its memory bandwidth, their network is
 loopback TCP, and none is slower than another, so the tails are shorter than a cluster's.
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The developer of [the first fix](bug-nfs-fenced-rename-removes-open-file.md).
+The developer of [the first fix](../network-file-systems.md).
 
 ## Symptom
 
