@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use respare_types::environment::EnvironmentChanges;
-use respare_types::event::{OutageCause, Outcome, join_nodes};
+use respare_types::event::{BrokenLink, OutageCause, Outcome, join_nodes};
 use respare_types::ranks::{CheckpointMode, Cut, RankFailure};
 use respare_types::signal::JobSignal;
 use respare_types::{Epoch, Generation, Incarnation, LaunchId, NodeId, Peer, Step, TransferId};
@@ -162,18 +162,21 @@ pub enum VoterChange {
     Remove(Incarnation),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Removal {
     pub incarnation: Incarnation,
     pub reason: FenceReason,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FenceReason {
     Exited,
     Silent,
     /// The node is alive, but cannot reach these nodes.
-    BrokenLinks(Vec<NodeId>),
+    BrokenLinks {
+        nodes: Vec<NodeId>,
+        evidence: Vec<BrokenLink>,
+    },
     Drained,
     /// A spare farther from its stripe's other members has taken its role. It rejoins as a spare.
     Relocated,
@@ -188,7 +191,7 @@ impl FenceReason {
         match self {
             Self::Exited => "its agent exited".to_owned(),
             Self::Silent => "silent for the failure timeout".to_owned(),
-            Self::BrokenLinks(nodes) => format!("broken link to node {}", join_nodes(nodes)),
+            Self::BrokenLinks { nodes, .. } => format!("broken link to node {}", join_nodes(nodes)),
             Self::Drained | Self::Relocated => "drained".to_owned(),
             Self::Faulty(fault) => fault.clone(),
             Self::FailingRanks(_) => "its ranks have failed repeatedly".to_owned(),

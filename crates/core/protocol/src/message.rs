@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use respare_types::event::Outcome;
+use respare_types::event::{LinkSymptom, Outcome};
 use respare_types::ranks::{FreeMemory, MessageCount, RankFailure, SnapshotSummary};
 use respare_types::signal::JobSignal;
 use respare_types::{Epoch, Generation, Incarnation, JobId, Peer, TransferId};
@@ -164,7 +164,9 @@ pub struct Report {
     pub published: Option<Epoch>,
     /// Why the last attempt to publish the saved epoch has failed.
     pub publication_error: Option<String>,
-    pub unreachable: Vec<Incarnation>,
+    pub unreachable: Vec<(Incarnation, LinkSymptom)>,
+    /// Present once the running transfer has delivered payload to this node.
+    pub payload: Option<PayloadReport>,
     /// The network ports of the host that were up and are down, or that lose packets.
     pub lost_ports: Vec<String>,
     /// Whether this is a worker that has lost a working port, and the job has yet to advance without it.
@@ -204,6 +206,15 @@ pub struct Report {
     /// Why this node cannot do its work.
     pub fault: Option<String>,
     pub fatal: Option<Outcome>,
+}
+
+/// The payload of one transfer that has passed its checksums on a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PayloadReport {
+    pub transfer: TransferId,
+    pub verified_bytes: u64,
+    /// The shard indexes of the nodes from which the latest sample of it has come.
+    pub sender_indexes: Vec<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -104,6 +104,8 @@ pub enum Event {
         epoch: Epoch,
         reason: String,
     },
+    /// The evidence against one link of the node that the next event fences.
+    LinkBroken(BrokenLink),
     NodeFenced {
         node: NodeId,
         reason: String,
@@ -195,6 +197,33 @@ pub enum Event {
         status: JobStatus,
         message: String,
     },
+}
+
+/// What one live node has observed of its link to another one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BrokenLink {
+    pub observer: NodeId,
+    pub peer: NodeId,
+    pub symptom: LinkSymptom,
+    /// For how long the coordinator has known of a symptom of this link.
+    pub broken_seconds: f64,
+    /// Since the stripe of either node last moved payload; `None` if this coordinator has seen none.
+    pub payload_idle_seconds: Option<f64>,
+    /// The payload that `observer` has verified in its running transfer.
+    pub verified_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkSymptom {
+    /// The peer has answered no large ping for the failure timeout.
+    UnansweredPings,
+    /// The peer's segments or frames keep failing their checksums.
+    DamagedData,
+    /// The peer is the coordinator, and its leases arrive after their end.
+    LateLeases,
+    /// The observer is the coordinator, and gets no report of a peer that the other voters reach.
+    MissingReports,
 }
 
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize)]

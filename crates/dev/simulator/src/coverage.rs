@@ -95,6 +95,7 @@ pub enum Mark {
     LaunchWithLearnersCancelled,
     MemberRelocated,
     LongTransferCompleted,
+    MessageDelayedByPayload,
     SaveAbandonedAtProgramEnd,
     /// An open bug; see journal/bugs/write-errors-of-site-fence-healthy-worker.md.
     HealthyWriterReplaced,

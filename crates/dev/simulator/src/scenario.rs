@@ -379,7 +379,7 @@ fn generate_layout(random: &mut Rng, seed: u64, focus: Focus) -> Layout {
     let worker_count = match random.u32(..1000) {
         _ if focus == Focus::LargeStart => random.u32(17..=80),
         _ if matches!(focus, Focus::NoSpares | Focus::Neighbors) => random.u32(3..=12),
-        _ if focus == Focus::LongTransfers => random.u32(2..=8),
+        _ if focus == Focus::LongTransfers => random.u32(4..=10),
         0 => random.u32(33..=128),
         1..=30 => random.u32(9..=32),
         _ => random.u32(1..=8),
@@ -396,6 +396,9 @@ fn generate_layout(random: &mut Rng, seed: u64, focus: Focus) -> Layout {
     if focus == Focus::Neighbors {
         layout.stripe_width = worker_count.div_ceil(random.u32(2..=3));
         layout.spare_count += 1;
+    }
+    if focus == Focus::LongTransfers {
+        layout.stripe_width = layout.stripe_width.max(4);
     }
     if focus == Focus::NoSpares {
         layout.stripe_width = layout.stripe_width.max(worker_count.div_ceil(random.u32(1..=3)));

@@ -21,6 +21,7 @@ use crate::diagnostics::queue_text;
 use crate::inbox::{Inbox, Received};
 use crate::memory_kills::MemoryKillMonitor;
 use crate::mount_probe::MountProbe;
+use crate::payload_sampler::PayloadSampler;
 use crate::priority::{compute_data_plane_niceness, get_background_niceness, run_with_niceness};
 
 /// Bounds the connections that wait for this node to learn that it is a worker.
@@ -31,6 +32,7 @@ const MIN_REMAINDER_DIVISOR: u64 = 16;
 pub(crate) struct Components<'a> {
     pub transfer_engine: TransferEngine,
     pub mount_probe: MountProbe,
+    payload_sampler: PayloadSampler,
     clock: JobClock,
     config: &'a AgentConfig,
     dialer: Dialer,
@@ -63,8 +65,12 @@ impl<'a> Components<'a> {
             max_encoding_rate: config.max_encoding_rate,
         };
         let transfer_inbox = inbox.clone();
-        let on_end =
-            move |ended| transfer_inbox.deliver_input(Received::Input(Input::Transfer(ended)));
+        let payload_sampler = PayloadSampler::default();
+        let sampler = payload_sampler.clone();
+        let on_end = move |ended| {
+            sampler.stop_sampling();
+            transfer_inbox.deliver_input(Received::Input(Input::Transfer(ended)))
+        };
         let (engine_pool, engine_dialer) = (pool.clone(), dialer.clone());
         let (sender, engine) = std::sync::mpsc::channel();
         run_with_niceness(compute_data_plane_niceness(&config.resources), move || {
@@ -80,6 +86,7 @@ impl<'a> Components<'a> {
         Ok(Self {
             transfer_engine,
             mount_probe: MountProbe::spawn(inbox.clone(), config.job.failure_timeout),
+            payload_sampler,
             clock,
             config,
             dialer,
@@ -110,6 +117,10 @@ impl<'a> Components<'a> {
                     tracing::debug!("cannot read the job's clock: {error}")
                 });
             }));
+        }
+        if matches!(command, TransferCommand::Start(_)) {
+            let (counters, inbox) = (self.transfer_engine.get_verified_bytes(), self.inbox.clone());
+            self.payload_sampler.start_sampling(counters, inbox, self.config.job.failure_timeout);
         }
         self.transfer_engine.send(command);
     }

@@ -22,6 +22,7 @@ mod loss_probe;
 mod memory_kills;
 mod mount_probe;
 mod outcome_notice;
+mod payload_sampler;
 mod port_usage;
 mod ports;
 mod priority;

@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 
 use crate::stream::{MAX_UNSENT_BYTES, Result, Stream, create_stream_error};
+use crate::verified_bytes::VerifiedBytes;
 use crate::wire::{Introduction, Opening, Reply, StreamKey};
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(5);
@@ -39,6 +40,7 @@ pub struct Connections {
     state: Mutex<State>,
     claim_added: Notify,
     sent_bytes: AtomicU64,
+    pub verified_bytes: VerifiedBytes,
 }
 
 #[derive(Default)]
@@ -57,6 +59,7 @@ impl Connections {
             state: Mutex::default(),
             claim_added: Notify::new(),
             sent_bytes: 0.into(),
+            verified_bytes: VerifiedBytes::default(),
         })
     }
 
@@ -135,6 +138,7 @@ impl Connections {
             .and_then(|()| TcpStream::from_std(socket))
             .map_err(|error| create_stream_error(remote, error))?;
         let mut stream = Stream::new(socket, remote, key.sender);
+        stream.verified_bytes = self.verified_bytes.get_counter(remote.peer.incarnation);
         stream.write_reply(Reply::Ready).await?;
         Ok((stream, introduction))
     }

@@ -98,6 +98,10 @@ impl TransferEngine {
         self.commands.send(command).expect("the data plane runs until it is dropped");
     }
 
+    pub fn get_verified_bytes(&self) -> crate::VerifiedBytes {
+        self.connections.verified_bytes.clone()
+    }
+
     /// Takes a connection for `Service::Transfer`.
     pub fn accept(&self, accepted: Accepted) {
         self.connections.watch_incoming(accepted.peer, accepted.stream);

@@ -36,7 +36,9 @@ mod shard_slices;
 mod slices;
 mod stream;
 mod survey;
+mod verified_bytes;
 mod wire;
 
 pub use clock::JobClock;
 pub use engine::{TransferConfig, TransferEngine};
+pub use verified_bytes::VerifiedBytes;

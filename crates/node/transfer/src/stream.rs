@@ -5,6 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use respare_coding::compute_checksum;
 use respare_net::frame::{encode_frame, read_frame};
@@ -31,6 +32,7 @@ pub struct Stream {
     /// The position of `remote` in the transfer.
     pub position: usize,
     pub sent_bytes: u64,
+    pub verified_bytes: Arc<AtomicU64>,
     slicing: Option<Slicing>,
 }
 
@@ -43,7 +45,14 @@ struct Slicing {
 
 impl Stream {
     pub fn new(socket: TcpStream, remote: Participant, position: usize) -> Self {
-        Self { socket, remote, position, sent_bytes: 0, slicing: None }
+        Self {
+            socket,
+            remote,
+            position,
+            sent_bytes: 0,
+            verified_bytes: Arc::default(),
+            slicing: None,
+        }
     }
 
     pub fn create_error(&self, cause: impl Display) -> TransferError {
@@ -154,6 +163,7 @@ impl Stream {
             let (sender, description) = (self.remote.peer, error.to_string());
             return Err(TransferError::DamagedSegment { sender, description });
         }
+        self.verified_bytes.fetch_add(segment.len() as u64, Ordering::Relaxed);
         Ok(())
     }
 

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use respare_types::Incarnation;
-use respare_types::event::Role;
+use respare_types::event::{BrokenLink, LinkSymptom, Role};
 
 use super::overload::OverloadMonitor;
+use super::payload::PayloadMonitor;
 use super::reconnection::GracePeriod;
 use super::{ReceivedReport, View};
 use crate::entry::{Entry, FenceReason, Removal};
@@ -16,6 +17,11 @@ use crate::{JobConfig, JobState};
 
 /// In timeouts: the silence that counts as a failure of an agent whose process is known to run.
 const STARVATION_FACTOR: u32 = 15;
+/// The same for any other agent, while a transfer fills the queues of the leader.
+const CONGESTION_FACTOR: u32 = 4;
+/// In timeouts: how long after the last payload a message can still wait for a retransmission. The agent
+/// gives a connection attempt up after this time.
+const BACKOFF_FACTOR: u32 = 4;
 
 #[derive(Default)]
 struct Liveness {
@@ -29,6 +35,9 @@ struct Liveness {
 }
 
 type Link = (Incarnation, Incarnation);
+
+/// An observer, its peer, and what it has observed.
+type Observation = (Incarnation, Incarnation, LinkSymptom);
 
 #[derive(Default)]
 pub(crate) struct Detector {
@@ -45,6 +54,7 @@ pub(crate) struct Detector {
     suspects: BTreeSet<Incarnation>,
     /// Since when each member has been a suspect, an end of a broken link, or faulty without a replacement.
     unreachable_since: BTreeMap<Incarnation, Duration>,
+    pub(super) payload: PayloadMonitor,
     overload: OverloadMonitor,
     grace_period: GracePeriod,
     /// The failure timeout, extended under overload.
@@ -84,7 +94,27 @@ impl Detector {
     fn has_timed_out(&self, view: View, suspect: Incarnation) -> bool {
         let Liveness { heard_at, running_at, .. } = self.members[&suspect];
         let is_running = running_at.is_some_and(|time| view.now - time < self.timeout);
-        view.now - heard_at >= self.timeout * if is_running { STARVATION_FACTOR } else { 1 }
+        let factor =
+            if is_running { STARVATION_FACTOR } else { self.get_payload_factor(view, suspect) };
+        view.now - heard_at >= self.timeout * factor
+    }
+
+    /// Returns the timeouts for which transfers can delay the reports of a healthy `node`.
+    fn get_payload_factor(&self, View { state, leader, now, .. }: View, node: Incarnation) -> u32 {
+        let is_recent = |time: Option<Duration>| time.is_some_and(|it| now - it < self.timeout);
+        if is_recent(self.payload.get_node_time(state, node)) {
+            STARVATION_FACTOR
+        } else if is_recent(self.payload.get_stripe_time(state, leader)) {
+            CONGESTION_FACTOR
+        } else {
+            1
+        }
+    }
+
+    /// Returns the time since the stripe of either end of `link` last moved payload.
+    fn get_payload_idle_time(&self, view: View, (first, second): Link) -> Option<Duration> {
+        let times = [first, second].map(|end| self.payload.get_stripe_time(view.state, end));
+        Some(view.now - times.into_iter().max()??)
     }
 
     pub fn record_confirmation(&mut self, suspect: Incarnation, voter: Incarnation, now: Duration) {
@@ -241,16 +271,16 @@ impl Detector {
         (is_confirmed && self.has_timed_out(view, suspect)).then_some(FenceReason::Silent)
     }
 
-    /// Returns the links between members that are both alive, but cannot reach each other.
+    /// Returns the observations of members that are both alive, but cannot reach each other.
     fn collect_broken_links(
         &self,
         view: View,
         reports: &BTreeMap<Incarnation, ReceivedReport>,
         suspects: &BTreeSet<Incarnation>,
-    ) -> BTreeSet<Link> {
+    ) -> Vec<Observation> {
         // The reports do not say since when a link is broken.
         if self.grace_period.is_pending(Duration::ZERO, view.now) {
-            return BTreeSet::new();
+            return Vec::new();
         }
         let timeout = self.timeout;
         let is_steady = |incarnation: &Incarnation| {
@@ -259,16 +289,44 @@ impl Detector {
             })
         };
         let reported = reports.iter().flat_map(|(&reporter, received)| {
-            received.report.unreachable.iter().map(move |&target| (reporter, target))
+            let observations = received.report.unreachable.iter();
+            observations.map(move |&(target, symptom)| (reporter, target, symptom))
         });
-        let reported =
-            reported.filter(|(reporter, target)| is_steady(reporter) && is_steady(target));
+        let is_congested = |link| {
+            self.get_payload_idle_time(view, link).is_some_and(|it| it < BACKOFF_FACTOR * timeout)
+        };
+        let reported = reported.filter(|&(reporter, target, symptom)| {
+            is_steady(&reporter)
+                && is_steady(&target)
+                && (symptom == LinkSymptom::DamagedData || !is_congested((reporter, target)))
+        });
         // The voters still reach such a suspect, so only its link to the leader is broken.
         let unconfirmed = suspects.iter().filter(|&&suspect| {
-            self.has_timed_out(view, suspect) && self.confirm_failure(view, suspect).is_none()
+            let silence = view.now - self.members[&suspect].heard_at;
+            self.has_timed_out(view, suspect)
+                && self.confirm_failure(view, suspect).is_none()
+                && (!is_congested((view.leader, suspect)) || silence >= STARVATION_FACTOR * timeout)
         });
-        let links = reported.chain(unconfirmed.map(|&suspect| (view.leader, suspect)));
-        links.map(|(first, second)| (first.min(second), first.max(second))).collect()
+        let missing = unconfirmed.map(|&it| (view.leader, it, LinkSymptom::MissingReports));
+        reported.chain(missing).collect()
+    }
+
+    fn describe_link(
+        &self,
+        view: View,
+        reports: &BTreeMap<Incarnation, ReceivedReport>,
+        observation @ (observer, peer, symptom): Observation,
+    ) -> BrokenLink {
+        let link = get_link(observation);
+        let payload = reports.get(&observer).and_then(|it| it.report.payload.as_ref());
+        BrokenLink {
+            observer: view.state.members[&observer].node,
+            peer: view.state.members[&peer].node,
+            symptom,
+            broken_seconds: (view.now - self.broken_links[&link]).as_secs_f64(),
+            payload_idle_seconds: self.get_payload_idle_time(view, link).map(|it| it.as_secs_f64()),
+            verified_bytes: payload.map_or(0, |payload| payload.verified_bytes),
+        }
     }
 
     /// Returns the end of a lasting broken link that has the most broken links and can be lost.
@@ -280,7 +338,8 @@ impl Detector {
         blocked_stripes: &mut BTreeSet<usize>,
     ) -> Option<Removal> {
         let View { state, now, leader, .. } = view;
-        let links = self.collect_broken_links(view, reports, suspects);
+        let observations = self.collect_broken_links(view, reports, suspects);
+        let links = BTreeSet::from_iter(observations.iter().copied().map(get_link));
         self.broken_links.retain(|link, _| links.contains(link));
         let mut neighbors = BTreeMap::<Incarnation, Vec<Incarnation>>::new();
         let mut candidates = BTreeSet::new();
@@ -325,7 +384,10 @@ impl Detector {
         };
         self.retained_link_ends.extend(neighbors[&incarnation].iter().map(|&it| (it, incarnation)));
         let nodes = neighbors[&incarnation].iter().map(|neighbor| state.members[neighbor].node);
-        Some(Removal { incarnation, reason: FenceReason::BrokenLinks(nodes.collect()) })
+        let evidence = observations.into_iter().filter(|it| [it.0, it.1].contains(&incarnation));
+        let evidence = evidence.map(|it| self.describe_link(view, reports, it)).collect();
+        let reason = FenceReason::BrokenLinks { nodes: nodes.collect(), evidence };
+        Some(Removal { incarnation, reason })
     }
 
     /// Ends the job if a stripe that cannot be decoded, or lacks a worker, will stay so.
@@ -387,6 +449,10 @@ impl Detector {
             Some(Entry::End(state.describe_loss(index, |node| self.is_unreachable(node), &cause)))
         })
     }
+}
+
+fn get_link((observer, peer, _): Observation) -> Link {
+    (observer.min(peer), observer.max(peer))
 }
 
 fn find_spare_timeout(reports: &BTreeMap<Incarnation, ReceivedReport>) -> Option<Duration> {

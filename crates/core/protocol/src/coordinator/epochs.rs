@@ -180,6 +180,7 @@ impl Coordinator {
             return self.choose_cut(state, open);
         };
         let elapsed = self.measure_transfer_time(view, open, run_time);
+        let elapsed = self.detector.payload.limit_to_idle_time(None, elapsed, view.now);
         let deadline = get_transfer_deadline(state, shard_bytes);
         if let Some(acknowledgements) = self.collect_acknowledgements(state, epoch) {
             let deadline_count =

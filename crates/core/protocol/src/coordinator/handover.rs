@@ -217,6 +217,7 @@ impl Coordinator {
             return Some(Entry::CancelHandover { reason: "a node fails or shuts down".to_owned() });
         }
         let elapsed = self.handover_timers.copy.get_elapsed(*id, now);
+        let elapsed = self.detector.payload.limit_to_idle_time(None, elapsed, now);
         let get_result = |&node| {
             let (reported_id, result) = self.get_report(node)?.repair.as_ref()?;
             (reported_id == id).then_some(result)

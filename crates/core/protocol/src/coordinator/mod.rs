@@ -12,6 +12,7 @@ mod memory;
 mod mounts;
 mod outages;
 mod overload;
+mod payload;
 mod ports;
 mod progress;
 mod reconnection;
@@ -132,6 +133,12 @@ impl Coordinator {
             return false;
         }
         self.epoch_timers.record_report(&received.report, real_now);
+        // The next periodic decision is early enough for progress.
+        if latest.report.payload != received.report.payload {
+            latest.report.payload.clone_from(&received.report.payload);
+            let payload = latest.report.payload.iter();
+            payload.for_each(|payload| self.detector.payload.record_report(sender, payload));
+        }
         let previous = std::mem::replace(latest, received);
         previous.report != latest.report || !latest.report.missing_shard_indexes.is_empty()
     }
@@ -153,6 +160,7 @@ impl Coordinator {
             return Some(entry);
         }
         self.update_mount_timers(view);
+        self.detector.payload.update_stripes(view.state, view.now);
         if view.state.count_unreplaced_members() > 0 {
             return self.decide_without_replacement(view);
         }

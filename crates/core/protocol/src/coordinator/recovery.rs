@@ -40,7 +40,8 @@ pub(super) struct RecoveryTimers {
     first_failure: Option<(Generation, RankFailure)>,
 }
 
-/// Returns the time after which a transfer of `shard_bytes` per node starts again.
+/// Returns the time without progress after which a transfer of `shard_bytes` per node starts again. Its
+/// cut, its seal and its allocations move no payload, and take longer for larger shards.
 pub(super) fn get_transfer_deadline(state: &JobState, shard_bytes: u64) -> Duration {
     let transfer_time = Duration::from_secs_f64(shard_bytes as f64 / MINIMUM_TRANSFER_RATE);
     (state.config.failure_timeout * 15 + transfer_time)
@@ -163,8 +164,10 @@ impl Coordinator {
         let error = stripe.get_holders().find_map(|holder| get_result(holder)?.as_ref().err());
         let timer = self.recovery_timers.repairs.entry(stripe_index).or_default();
         let elapsed = timer.get_elapsed((id, error.is_some()), now);
+        let payload = &self.detector.payload;
+        let idle_time = payload.limit_to_idle_time(Some(stripe_index as usize), elapsed, now);
         let shard_bytes = state.saved.map_or(0, |saved| saved.statistics.max_node_state_bytes);
-        let (cause, delay) = match error {
+        let (cause, is_due) = match error {
             Some(error) if has_exhausted_retries(&state.config, repair.failure_count) => {
                 let cause = format!("the rebuild failed {} times: {error}", repair.failure_count);
                 return Some(Entry::End(state.describe_loss(
@@ -174,11 +177,12 @@ impl Coordinator {
                 )));
             }
             Some(_) => {
-                (AbortCause::TransferFailed, get_retry_delay(&state.config, repair.failure_count))
+                let delay = get_retry_delay(&state.config, repair.failure_count);
+                (AbortCause::TransferFailed, elapsed >= delay)
             }
-            None => (AbortCause::Deadline, get_transfer_deadline(state, shard_bytes)),
+            None => (AbortCause::Deadline, idle_time >= get_transfer_deadline(state, shard_bytes)),
         };
-        (elapsed >= delay).then_some(Entry::RetryRepair { stripe: stripe_index, id, cause })
+        is_due.then_some(Entry::RetryRepair { stripe: stripe_index, id, cause })
     }
 
     /// This entry follows the promotion of the last voter, so a majority of the new configuration
@@ -315,7 +319,8 @@ impl Coordinator {
                 return Some(Entry::EndProgram { generation, failure });
             }
             let shard_bytes = state.saved.map_or(0, |saved| saved.statistics.max_node_state_bytes);
-            if elapsed < get_transfer_deadline(state, shard_bytes) {
+            let idle_time = self.detector.payload.limit_to_idle_time(None, elapsed, now);
+            if idle_time < get_transfer_deadline(state, shard_bytes) {
                 return None;
             }
         }

@@ -25,6 +25,9 @@ pub(super) struct LinkMonitor {
 
 /// What makes no progress on this node.
 pub(super) struct Stall<'a> {
+    /// Whether the transfer still delivers payload. It then fills the queues, which drop pings on healthy
+    /// links too. A broken link stops the whole pipeline, or delays the probes until its end.
+    pub is_payload_moving: bool,
     pub is_transfer_stalled: bool,
     /// The other node of the last copy for a handover.
     pub copy_peer: Option<Incarnation>,
@@ -44,7 +47,10 @@ impl LinkMonitor {
     ) -> Vec<Incarnation> {
         self.pending
             .retain(|&node| state.members.contains_key(&node) && !prober.has_answered(node));
-        if !stall.is_transfer_stalled && stall.rank_peers.is_none() {
+        if stall.is_payload_moving {
+            self.queue.clear();
+            self.pending.clear();
+        } else if !stall.is_transfer_stalled && stall.rank_peers.is_none() {
             self.queue.clear();
         } else if self.timer.take_due(now, state.config.get_heartbeat_interval()) {
             if self.queue.is_empty() {

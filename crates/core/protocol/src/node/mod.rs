@@ -50,6 +50,8 @@ pub enum Input<S> {
     OutputClaimed(Result<u64, String>),
     Rank(RankEvent<S>),
     Transfer(TransferEnded<S>),
+    /// By sender, the bytes that the running transfer has verified since the last such input.
+    PayloadVerified(std::collections::BTreeMap<Incarnation, u64>),
     /// The scrub found that a shard of `Node::get_saved_shards` fails its checksum.
     ShardCorrupt {
         epoch: Epoch,

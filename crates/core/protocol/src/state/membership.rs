@@ -191,8 +191,9 @@ impl JobState {
         let is_final = member.is_draining && self.phase == Phase::Running;
         self.fenced.insert(incarnation, is_final || *reason == FenceReason::Drained);
         self.launches_with_fenced_nodes.insert(member.launch);
-        if let FenceReason::BrokenLinks(nodes) = reason {
+        if let FenceReason::BrokenLinks { nodes, evidence } = reason {
             self.broken_links.insert(member.node, nodes.clone());
+            events.extend(evidence.iter().copied().map(Event::LinkBroken));
         }
         self.counters.fault_count += u32::from(matches!(reason, FenceReason::Faulty(_)));
         events.push(Event::NodeFenced { node: member.node, reason: reason.describe() });

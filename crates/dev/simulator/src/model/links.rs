@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use respare_protocol::JobState;
 use respare_protocol::state::EpochPurpose;
+use respare_protocol::{Input, JobState};
 use respare_types::transfer::TransferRequest;
 use respare_types::{Incarnation, TransferId};
 
@@ -22,16 +22,20 @@ pub struct LinkRates {
     pub shard_bytes: u64,
     /// By host, in bytes per failure timeout.
     rates: Vec<f64>,
+    /// Whether a transfer fills the queues, so that control messages wait for retransmissions.
+    has_full_queues: bool,
 }
 
 impl LinkRates {
     pub fn generate(random: &mut Rng, host_count: usize) -> Self {
-        let max_rate = [30e6, 100e6][random.usize(..2)];
+        // The deadlines assume a rate above the first of these.
+        let max_rate = [3e6, 30e6, 100e6][random.usize(..3)];
         let timeout_count = random.u32(5..=100);
         let choose_rate = |_| max_rate * MIN_RATE_FRACTION.powf(random.f64());
         Self {
             shard_bytes: (max_rate * f64::from(timeout_count)) as u64,
             rates: (0..host_count).map(choose_rate).collect(),
+            has_full_queues: random.u32(..4) != 0,
         }
     }
 
@@ -49,11 +53,26 @@ impl LinkRates {
 /// The time after which each participant of a transfer looks at its progress again.
 pub const FLOW_POLL_INTERVAL: Time = TIMEOUT / 3;
 
+/// Of the polls of a moving transfer, one in this many starts a `Backoff` of the polling host.
+const BACKOFF_PERIOD: u32 = 24;
+const MAX_BACKOFF_TIME: Time = 3 * TIMEOUT;
+/// Fewer senders adapt their rates to a link without lasting loss.
+const MIN_INCAST_SOURCE_COUNT: usize = 4;
+
+/// The control connections between a host and `peers` lose their retransmissions in its full queues.
+struct Backoff {
+    peers: Vec<HostIndex>,
+    ends_at: Time,
+}
+
 /// The payload that the transfers have moved.
 #[derive(Default)]
 pub struct Flows {
     /// By transfer and first source: the bytes per node, and when they last grew.
     flows: BTreeMap<(TransferId, Incarnation), (f64, Time)>,
+    /// By host, when its transfer last moved payload.
+    moved_at: BTreeMap<HostIndex, Time>,
+    backoffs: BTreeMap<HostIndex, Backoff>,
 }
 
 impl Flows {
@@ -63,6 +82,27 @@ impl Flows {
         let elapsed = (now - std::mem::replace(advanced_at, now)).min(FLOW_POLL_INTERVAL);
         *bytes += rate * elapsed as f64 / TIMEOUT as f64;
         *bytes as u64
+    }
+
+    /// Returns whether a control message between `ends` has to wait. The queues drain once the payload stops.
+    pub fn is_congested(&self, ends: [HostIndex; 2], now: Time) -> bool {
+        [ends, [ends[1], ends[0]]].into_iter().any(|[host, peer]| {
+            self.backoffs.get(&host).is_some_and(|backoff| {
+                now < backoff.ends_at.min(self.moved_at[&host] + FLOW_POLL_INTERVAL)
+                    && backoff.peers.contains(&peer)
+            })
+        })
+    }
+
+    fn fill_queues(&mut self, host: HostIndex, host_count: usize, random: &mut Rng, now: Time) {
+        self.moved_at.insert(host, now);
+        let is_due = self.backoffs.get(&host).is_none_or(|it| now >= it.ends_at + TIMEOUT);
+        if is_due && random.u32(..BACKOFF_PERIOD) == 0 {
+            let peer_count = random.usize(1..=host_count);
+            let peers = random.choose_multiple(0..host_count, peer_count);
+            let ends_at = now + random.u64(..MAX_BACKOFF_TIME);
+            self.backoffs.insert(host, Backoff { peers, ends_at });
+        }
     }
 }
 
@@ -87,14 +127,27 @@ impl Simulation<'_> {
         host: HostIndex,
         request: &TransferRequest<ShardHandle>,
     ) -> bool {
-        let links = self.context.scenario.link_rates.as_ref().expect("the links have rates");
+        let scenario = self.context.scenario;
+        let links = scenario.link_rates.as_ref().expect("the links have rates");
         let participants = request.sources.iter().chain(&request.destinations);
         let rate =
             links.get_common_rate(participants.map(|it| get_host_index(it.peer.incarnation)));
         let (key, now) = ((request.id, request.sources[0].peer.incarnation), self.context.now);
         let moved_bytes = self.network.flows.advance_flow(key, rate, now);
         self.checker.payload_moved_at = Some(now);
+        if links.has_full_queues && request.sources.len() >= MIN_INCAST_SOURCE_COUNT {
+            self.network.flows.fill_queues(host, self.hosts.len(), &mut self.context.random, now);
+        }
         let is_complete = moved_bytes >= links.shard_bytes;
+        let own = self.get_agent(host).peer.incarnation;
+        // A source of a copy receives nothing, and a reducer reads only some of its inputs per sample.
+        let senders = request.sources.iter().map(|it| it.peer.incarnation).filter(|&it| it != own);
+        let senders = Vec::from_iter(senders.filter(|_| self.context.random.u32(..8) != 0));
+        if !senders.is_empty() {
+            let bytes = rate * FLOW_POLL_INTERVAL as f64 / TIMEOUT as f64 / senders.len() as f64;
+            let sample = senders.into_iter().map(|sender| (sender, bytes as u64)).collect();
+            self.context.schedule_input(now, own, Input::PayloadVerified(sample));
+        }
         if is_complete && links.shard_bytes as f64 / rate >= 100.0 {
             self.context.record_mark(Mark::LongTransferCompleted, host);
         }

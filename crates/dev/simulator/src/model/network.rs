@@ -7,7 +7,7 @@ use super::agent::{Host, get_address, get_host_index};
 use super::links::Flows;
 use crate::scenario::choose_time;
 use crate::simulation::{AgentEvent, Event, Simulation};
-use crate::{HostIndex, NEVER, TIMEOUT, Time};
+use crate::{HostIndex, Mark, NEVER, TIMEOUT, Time};
 
 #[derive(Clone)]
 pub struct Packet {
@@ -100,6 +100,11 @@ impl Simulation<'_> {
             && context.random.bool()
         {
             return;
+        }
+        if self.network.flows.is_congested([source, host], now) {
+            let time = context.choose_arrival_time() + TIMEOUT / 4;
+            context.record_mark(Mark::MessageDelayedByPayload, host);
+            return context.schedule_event(time, Event::Deliver(packet));
         }
         match self.network.find_partition(source, host, now) {
             Some(&Partition { behavior: BlockingBehavior::Hold, ends_at, .. })

@@ -146,6 +146,9 @@ impl<S: Clone> Membership<S> {
                 self.participant.handle_rank_event(context, &self.replica.state, event)
             }
             Input::Transfer(ended) => self.participant.handle_transfer_end(context, ended),
+            Input::PayloadVerified(bytes) => {
+                self.participant.record_payload(&self.replica.state, &bytes, now)
+            }
             Input::ShardCorrupt { epoch, shard_index } => {
                 self.participant.drop_shard(epoch, shard_index)
             }

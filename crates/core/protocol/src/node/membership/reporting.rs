@@ -1,6 +1,6 @@
 //! Compares a member with the job state, and reports its condition to the leader.
 
-use respare_types::event::Role;
+use respare_types::event::{LinkSymptom, Role};
 
 use super::Membership;
 use crate::coordinator::ReceivedReport;
@@ -41,11 +41,15 @@ impl<S: Clone> Membership<S> {
             }
         });
         let stall = self.participant.get_stall(state, now);
-        let mut unreachable = self.links.find_unreachable(state, own, stall, &mut self.prober, now);
-        unreachable.extend(self.participant.list_damaging_peers(state));
+        let silent = self.links.find_unreachable(state, own, stall, &mut self.prober, now);
+        let mut unreachable =
+            Vec::from_iter(silent.into_iter().map(|peer| (peer, LinkSymptom::UnansweredPings)));
+        let damaging = self.participant.list_damaging_peers(state);
+        unreachable.extend(damaging.into_iter().map(|peer| (peer, LinkSymptom::DamagedData)));
         if self.lease.is_starved(&context.config, context.clock.real_now) {
             let leader = self.leader.map(|leader| leader.peer.incarnation);
-            unreachable.extend(leader.filter(|&it| it != own && state.members.contains_key(&it)));
+            let leader = leader.filter(|&it| it != own && state.members.contains_key(&it));
+            unreachable.extend(leader.map(|leader| (leader, LinkSymptom::LateLeases)));
         }
         let get_drained = |request: &Request| match *request {
             Request::Drain(node) => Some(node),

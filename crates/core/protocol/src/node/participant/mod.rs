@@ -1,6 +1,7 @@
 //! A node's part in its stripe: holds shards, and commands its ranks and its data plane.
 
 mod handover;
+mod payload;
 mod ranks;
 mod transfers;
 
@@ -19,6 +20,7 @@ use crate::JobState;
 use crate::message::{EpochProgress, Queries, RanksReport, Report};
 use crate::state::{Phase, Stripe};
 use handover::plan_copy;
+use payload::Payload;
 use transfers::plan_transfer;
 
 /// After this many transfers in a row with a damaged segment, their links count as broken.
@@ -81,6 +83,7 @@ pub(super) struct Participant<S> {
     last_snapshot_epoch: Epoch,
     epoch_progress: Option<(Epoch, EpochProgress)>,
     transfer: Option<ActiveTransfer>,
+    payload: Option<Payload>,
     last_transfer: TransferId,
     has_transfer_failed: bool,
     /// The first rank of this worker.
@@ -125,6 +128,7 @@ impl<S> Default for Participant<S> {
             last_snapshot_epoch: Epoch(0),
             epoch_progress: None,
             transfer: None,
+            payload: None,
             last_transfer: TransferId(0),
             has_transfer_failed: false,
             first_rank: Rank(0),
@@ -184,10 +188,10 @@ impl<S: Clone> Participant<S> {
     }
 
     pub fn get_stall(&self, state: &JobState, now: Duration) -> Stall<'_> {
-        let is_slow = |transfer: &ActiveTransfer| {
-            now - transfer.started_at.now >= state.config.failure_timeout
-        };
+        let timeout = state.config.failure_timeout;
+        let is_slow = |transfer: &ActiveTransfer| now - transfer.started_at.now >= timeout;
         Stall {
+            is_payload_moving: self.get_payload().is_some_and(|it| now - it.verified_at < timeout),
             is_transfer_stalled: self.has_transfer_failed
                 || self.transfer.as_ref().is_some_and(is_slow),
             copy_peer: self.copy_peer,
@@ -220,6 +224,7 @@ impl<S: Clone> Participant<S> {
             epoch: self.epoch_progress.clone(),
             message_counts: queried
                 .map(|snapshot| (snapshot.epoch, snapshot.message_counts.clone())),
+            payload: self.get_payload().map(|payload| payload.report.clone()),
             repair: self.repair_result.clone(),
             missing_shard_indexes,
             published: self.published,
