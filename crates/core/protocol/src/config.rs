@@ -85,6 +85,11 @@ impl JobConfig {
         self.slow_node_timeout.map(|timeout| timeout / Self::SLOW_PROBE_COUNT)
     }
 
+    /// Returns the time after which a probe's exchange ends, and counts with this time.
+    pub(crate) fn get_speed_probe_timeout(&self) -> Option<Duration> {
+        self.get_speed_probe_interval().map(|interval| interval / 4)
+    }
+
     /// Returns the number of nodes without which the job does not start.
     pub fn get_required_node_count(&self) -> u32 {
         self.layout.get_member_count() + self.layout.get_extra_voter_count()

@@ -18,6 +18,7 @@ pub enum Entry {
     /// The first entry of a leader's term.
     Noop,
     Admit(Vec<Candidate>),
+    RecordRefusals(crate::state::Refusals),
     Place {
         stripe_width: u32,
         placement: Placement<Incarnation>,
@@ -180,6 +181,8 @@ pub enum FenceReason {
     Drained,
     /// A spare farther from its stripe's other members has taken its role. It rejoins as a spare.
     Relocated,
+    /// The node slows a transfer down in this way. Like a drained one, it does not rejoin.
+    Slow(String),
     /// The node has reported this fault of its own.
     Faulty(String),
     /// The ranks of this node keep failing, most recently in this way.
@@ -193,7 +196,7 @@ impl FenceReason {
             Self::Silent => "silent for the failure timeout".to_owned(),
             Self::BrokenLinks { nodes, .. } => format!("broken link to node {}", join_nodes(nodes)),
             Self::Drained | Self::Relocated => "drained".to_owned(),
-            Self::Faulty(fault) => fault.clone(),
+            Self::Faulty(fault) | Self::Slow(fault) => fault.clone(),
             Self::FailingRanks(_) => "its ranks have failed repeatedly".to_owned(),
         }
     }

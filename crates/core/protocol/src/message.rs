@@ -257,6 +257,11 @@ pub struct Speed {
     pub networks: Vec<NetworkSample>,
 }
 
+impl Speed {
+    /// The bytes of an exchange in each direction, one after the other.
+    pub const EXCHANGE_BYTES: u64 = 4 << 20;
+}
+
 /// The better results with two peers on a network that the ranks use.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NetworkSample {

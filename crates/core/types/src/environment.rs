@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct Environment {
     pub variables: BTreeMap<OsString, OsString>,
     pub umask: Option<u32>,
+    pub working_directory: Option<PathBuf>,
 }
 
 /// The difference between two values of [`Environment`].
@@ -18,6 +20,7 @@ pub struct EnvironmentChanges {
     /// `None` removes the variable.
     pub variables: BTreeMap<OsString, Option<OsString>>,
     pub umask: Option<u32>,
+    pub working_directory: Option<PathBuf>,
 }
 
 impl Environment {
@@ -27,7 +30,11 @@ impl Environment {
         let names = names.filter(|&name| self.variables.get(name) != target.variables.get(name));
         let variables = names.map(|name| (name.clone(), target.variables.get(name).cloned()));
         let umask = target.umask.filter(|_| target.umask != self.umask);
-        EnvironmentChanges { variables: variables.collect(), umask }
+        let working_directory = target
+            .working_directory
+            .clone()
+            .filter(|it| Some(it) != self.working_directory.as_ref());
+        EnvironmentChanges { variables: variables.collect(), umask, working_directory }
     }
 
     pub fn apply_changes(&mut self, changes: &EnvironmentChanges) {
@@ -38,11 +45,13 @@ impl Environment {
             };
         }
         self.umask = changes.umask.or(self.umask);
+        self.working_directory =
+            changes.working_directory.clone().or(self.working_directory.take());
     }
 }
 
 impl EnvironmentChanges {
-    /// Changes the variables of `command`. The umask belongs to the process that starts it.
+    /// Changes the variables of `command`. The rest belongs to the process that starts it.
     pub fn configure_command(&self, command: &mut std::process::Command) {
         for (name, value) in &self.variables {
             match value {

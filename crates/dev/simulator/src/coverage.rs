@@ -96,6 +96,7 @@ pub enum Mark {
     MemberRelocated,
     LongTransferCompleted,
     MessageDelayedByPayload,
+    SlowTransferNodeReplaced,
     SaveAbandonedAtProgramEnd,
     /// An open bug; see journal/bugs/write-errors-of-site-fence-healthy-worker.md.
     HealthyWriterReplaced,

@@ -56,6 +56,9 @@ pub enum FaultKind {
     Outage(HostFault),
     #[strum(disabled)]
     PermanentOutage(HostFault),
+    /// Only `Focus::LongTransfers` has it, where `SlowNode` would not always be the link.
+    #[strum(disabled)]
+    SlowLink,
     /// Only `Focus::TakeOver` has this and the next kind.
     #[strum(disabled)]
     StartLaunch,
@@ -264,6 +267,12 @@ impl Simulation<'_> {
                     .slowness
                     .or(is_first.then(|| choose_value(&mut self.context.random, &kinds)));
                 is_first
+            }
+            FaultKind::SlowLink => {
+                let state = self.checker.get_committed_state();
+                let has_shard = state.is_some_and(|state| state.find_slot(incarnation).is_some());
+                self.hosts[host].slowness = has_shard.then_some(Slowness::Link);
+                has_shard
             }
             FaultKind::FlipBit => {
                 let shards = self.checker.shards.get_held_shards(incarnation);

@@ -277,7 +277,16 @@ impl Scenario {
         self.program.defect = None;
         self.profile = choose_value(random, &[Profile::FaultFree, Profile::WithinTolerance]);
         self.fault_kinds = FaultKind::iter().filter(|kind| kind.is_allowed(self.profile)).collect();
+        self.fault_kinds.retain(|&kind| kind != FaultKind::SlowNode);
         self.fault_count = random.u32(..4);
+        self.job.slow_node_timeout = Some(Duration::from_micros(100 * TIMEOUT));
+        // The probes of slower links all time out.
+        let can_probe = self.link_rates.as_ref().is_some_and(|links| links.get_min_rate() >= 10e6);
+        let Layout { parity_count, spare_count, .. } = self.job.layout;
+        if can_probe && parity_count > 0 && spare_count > 0 && random.u32(..3) == 0 {
+            (self.profile, self.fault_count) = (Profile::WithinTolerance, 1);
+            (self.fault_kinds, self.triggers) = (vec![FaultKind::SlowLink], Vec::new());
+        }
         (self.fault_deadline, self.mean_fault_interval) = (4 * link_time, link_time);
         self
     }

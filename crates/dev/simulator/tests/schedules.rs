@@ -153,7 +153,12 @@ fn a_member_moves_away_from_the_neighbors_that_replacements_have_added() {
 #[test]
 fn transfers_of_hundreds_of_failure_timeouts_complete_and_do_not_delay_the_end() {
     let summary = run_schedules(1..41, Focus::LongTransfers);
-    for mark in [Mark::LongTransferCompleted, Mark::SaveAbandonedAtProgramEnd] {
+    for mark in [
+        Mark::LongTransferCompleted,
+        Mark::MessageDelayedByPayload,
+        Mark::SlowTransferNodeReplaced,
+        Mark::SaveAbandonedAtProgramEnd,
+    ] {
         check_scenario(summary.clone(), mark);
     }
 }

@@ -23,6 +23,7 @@ use crate::memory_kills::MemoryKillMonitor;
 use crate::mount_probe::MountProbe;
 use crate::payload_sampler::PayloadSampler;
 use crate::priority::{compute_data_plane_niceness, get_background_niceness, run_with_niceness};
+use crate::restore_check::RestoreCheck;
 
 /// Bounds the connections that wait for this node to learn that it is a worker.
 const MAX_EARLY_CONNECTION_COUNT: usize = 8192;
@@ -33,6 +34,7 @@ pub(crate) struct Components<'a> {
     pub transfer_engine: TransferEngine,
     pub mount_probe: MountProbe,
     payload_sampler: PayloadSampler,
+    pub restore_check: RestoreCheck,
     clock: JobClock,
     config: &'a AgentConfig,
     dialer: Dialer,
@@ -87,6 +89,7 @@ impl<'a> Components<'a> {
             transfer_engine,
             mount_probe: MountProbe::spawn(inbox.clone(), config.job.failure_timeout),
             payload_sampler,
+            restore_check: RestoreCheck::default(),
             clock,
             config,
             dialer,

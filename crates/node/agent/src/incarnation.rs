@@ -631,6 +631,8 @@ impl EventLoop<'_> {
         self.dialer.set_job(state.job);
         self.components.reserve_buffers(state);
         self.components.hold_code_files(state);
+        let own = self.dialer.get_local_peer().incarnation;
+        self.components.restore_check.observe_state(state, own, &self.inbox);
         self.history.claimant.observe_state(state, self.dialer.get_local_peer().incarnation);
         self.components.mount_probe.observe_state(state, self.dialer.get_local_peer().incarnation);
         self.disturbed_start.observe_state(Some(state));

@@ -27,6 +27,7 @@ mod port_usage;
 mod ports;
 mod priority;
 mod process;
+mod restore_check;
 mod scrub;
 pub mod signal_clock;
 pub mod signals;

@@ -18,8 +18,7 @@ use tokio::time::timeout;
 
 use crate::link_probe::measure_networks;
 
-/// The bytes of an exchange in each direction.
-pub(crate) const EXCHANGE_BYTES: u64 = 4 << 20;
+pub(crate) const EXCHANGE_BYTES: u64 = Speed::EXCHANGE_BYTES;
 /// One computation takes about 0.2 ms. The first ones let an idle CPU raise its clock rate.
 const ITERATION_COUNT: u64 = 100_000;
 const COMPUTATION_COUNT: usize = 16;

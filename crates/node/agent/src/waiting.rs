@@ -104,7 +104,8 @@ fn describe_wait(config: &AgentConfig, node: &Node<Arc<Shard>>) -> String {
     let (count, required_count) = (state.members.len(), state.config.get_required_node_count());
     if state.phase == Phase::Forming && count < required_count as usize {
         return format!(
-            "more agents: {count} of the {required_count} that the job needs have joined"
+            "more agents: {count} of the {required_count} that the job needs have joined{}",
+            state.refusals.describe_agents()
         );
     }
     let voters = Vec::from_iter(state.get_voter_peers().map(|peer| {

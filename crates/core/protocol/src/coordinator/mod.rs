@@ -19,6 +19,7 @@ mod reconnection;
 mod recovery;
 mod signals;
 mod slow_nodes;
+mod slow_transfers;
 mod spares;
 mod speculation;
 mod startup;
@@ -37,7 +38,7 @@ use crate::consensus::Consensus;
 use crate::entry::{Candidate, Entry};
 use crate::message::{Queries, Report};
 use crate::prober::Prober;
-use crate::state::Phase;
+use crate::state::{Phase, Refusals};
 use detector::Detector;
 use epochs::EpochTimers;
 use handover::HandoverTimers;
@@ -46,6 +47,7 @@ use outages::OutageTimers;
 pub(crate) use outages::SETTLING_FACTOR;
 use recovery::RecoveryTimers;
 use slow_nodes::SpeedMonitor;
+use slow_transfers::TransferRates;
 use spares::RequestTimers;
 
 /// Everything that a decision reads besides the coordinator itself.
@@ -95,6 +97,8 @@ pub(crate) struct Coordinator {
     /// By whether any member reports a terminating signal that the log lacks.
     signal_timer: ChangeTimer<bool>,
     candidates: BTreeMap<Incarnation, Candidate>,
+    /// Those that the log lacks.
+    pub refusals: Refusals,
     /// A node that keeps joining and failing must not prolong the wait for further nodes.
     max_member_count: usize,
     /// When each address last had a member, while the job had too few.
@@ -110,6 +114,7 @@ pub(crate) struct Coordinator {
     recovery_timers: RecoveryTimers,
     request_timers: RequestTimers,
     speed_monitor: SpeedMonitor,
+    transfer_rates: TransferRates,
 }
 
 impl Coordinator {
@@ -192,6 +197,7 @@ impl Coordinator {
             Self::decide_spare_request,
             Self::decide_node_shortage,
             Self::decide_slow_node,
+            Self::decide_slow_transfer,
             Self::decide_epoch,
         ];
         // A worker without its files reports false errors, and can have computed a wrong epoch.

@@ -69,11 +69,18 @@ pub(super) struct SpeedMonitor {
     histories: BTreeMap<Incarnation, SpeedHistory>,
 }
 
+impl SpeedMonitor {
+    pub(super) fn find_lasting_fault(&self, node: Incarnation) -> Option<&String> {
+        self.histories.get(&node)?.find_lasting_fault()
+    }
+}
+
 impl Coordinator {
     pub(super) fn decide_slow_node(&mut self, View { state, now, .. }: View) -> Option<Entry> {
         let interval = state.config.get_speed_probe_interval()?;
         // Without parity no node can be drained.
-        if state.saved.is_none() || state.is_finished() || state.config.layout.parity_count == 0 {
+        let has_data = state.saved.is_some() || state.open.is_some_and(|open| open.cut.is_some());
+        if !has_data || state.is_finished() || state.config.layout.parity_count == 0 {
             return None;
         }
         let monitor = &mut self.speed_monitor;
@@ -94,7 +101,8 @@ impl Coordinator {
         }
         monitor.histories.iter().find_map(|(&incarnation, history)| {
             let reason = history.find_lasting_fault()?;
-            let is_due = !state.slow_slots.contains(&state.find_slot(incarnation)?)
+            let is_due = state.saved.is_some()
+                && !state.slow_slots.contains(&state.find_slot(incarnation)?)
                 && state.members.values().all(|member| !member.is_draining)
                 && state.can_drain(incarnation);
             is_due.then(|| Entry::DrainSlowNode { incarnation, reason: reason.clone() })
@@ -103,7 +111,7 @@ impl Coordinator {
 }
 
 /// Returns the lower median, so that of two nodes the faster one is the reference.
-fn get_median(values: impl Iterator<Item = f64>) -> f64 {
+pub(super) fn get_median(values: impl Iterator<Item = f64>) -> f64 {
     let mut values = Vec::from_iter(values);
     values.sort_by(f64::total_cmp);
     values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(f64::INFINITY)

@@ -32,6 +32,10 @@ impl Coordinator {
         if !candidates.is_empty() {
             return Some(Entry::Admit(candidates));
         }
+        let refusals = std::mem::take(&mut self.refusals);
+        if state.phase == Phase::Forming && !refusals.is_empty() {
+            return Some(Entry::RecordRefusals(refusals));
+        }
         let mut verified =
             self.reports.iter().filter(|(_, received)| received.report.has_verified_links);
         let is_withheld = |spare| {
@@ -170,11 +174,12 @@ impl Coordinator {
         (idle_time >= timeout).then(|| {
             Entry::End(Outcome::Misconfigured(format!(
                 "only {node_count} agents joined within --unrecoverable-timeout; the job needs {}: {} \
-                 workers, {} parity nodes and {} further voters",
+                 workers, {} parity nodes and {} further voters{}",
                 config.get_required_node_count(),
                 layout.get_worker_count(),
                 layout.get_stripe_count() * layout.parity_count,
                 layout.get_extra_voter_count(),
+                state.refusals.describe_agents(),
             )))
         })
     }

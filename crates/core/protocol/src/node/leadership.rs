@@ -50,6 +50,8 @@ impl Leadership {
         if let Some(difference) =
             request.fingerprint.describe_difference(&context.config.fingerprint)
         {
+            let host_name = &request.candidate.host_name;
+            self.coordinator.refusals.record_agent(&difference, host_name, peer.address);
             let reason = format!("the job refused this agent: {difference}");
             context.send_message(peer, Message::Refuse { reason });
         } else if replica.state.members.contains_key(&peer.incarnation) {

@@ -45,8 +45,8 @@ impl Services {
             context.push_action(Action::CheckMount(epoch));
         }
         if queries.speed_probe > self.last_speed_probe
-            && let Some((id, interval)) =
-                queries.speed_probe.zip(state.config.get_speed_probe_interval())
+            && let Some((id, timeout)) =
+                queries.speed_probe.zip(state.config.get_speed_probe_timeout())
         {
             self.last_speed_probe = Some(id);
             let holders = Vec::from_iter(state.stripes.iter().flat_map(Stripe::get_holders));
@@ -57,11 +57,7 @@ impl Services {
             let peers = others.skip((id.1 as usize * PROBED_PEER_COUNT) % other_count.max(1));
             let peers = peers.take(PROBED_PEER_COUNT.min(other_count));
             let peers = peers.map(|peer| state.members[peer].peer).collect();
-            context.push_action(Action::MeasureSpeed(SpeedProbe {
-                id,
-                peers,
-                timeout: interval / 4,
-            }));
+            context.push_action(Action::MeasureSpeed(SpeedProbe { id, peers, timeout }));
         }
     }
 

@@ -205,6 +205,20 @@ fn an_agent_on_a_different_host_is_refused() {
 }
 
 #[test]
+fn a_start_that_lacks_agents_names_the_refused_ones_until_they_are_admitted() {
+    let mut leader = create_leader(1, Phase::Forming);
+    for index in [1, 2, 2, 3] {
+        let fingerprint = Fingerprint { program: 7, ..Fingerprint::default() };
+        deliver_message(&mut leader, index, create_join(index, fingerprint));
+    }
+    deliver_message(&mut leader, 3, create_join(3, Fingerprint::default()));
+    let mut ticks = (0..4000).map(|tick| leader.poll_actions(TIMEOUT / 20 * tick));
+    let termination = format!("{:?}", ticks.find_map(find_termination));
+    let expected = "; 2 refused on host, each because its program binary differs from the job's";
+    assert!(termination.contains(expected), "{termination}");
+}
+
+#[test]
 fn a_loss_names_the_dead_workers_and_not_the_promoted_parity_nodes() {
     let mut state = create_leader(5, Phase::Forming).get_state().unwrap().clone();
     let nodes = Vec::from_iter(state.members.keys().map(|&incarnation| (incarnation, None)));

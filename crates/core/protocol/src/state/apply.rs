@@ -36,6 +36,7 @@ impl JobState {
                 candidates.iter().for_each(|candidate| self.admit_candidate(candidate, events));
                 self.reconfigure(&[], &[], events);
             }
+            Entry::RecordRefusals(ref refusals) => self.refusals.merge_with(refusals),
             Entry::Place { stripe_width, ref placement } if self.phase == Phase::Forming => {
                 self.config.layout.stripe_width = stripe_width;
                 self.place_members(placement)
@@ -45,6 +46,7 @@ impl JobState {
                 if self.phase == Phase::Claiming =>
             {
                 self.phase = Phase::Running;
+                self.refusals = Default::default();
                 self.output_token = output_token;
                 self.worker_environments = worker_environments.clone().into();
                 self.recovery = Some(Recovery::default());

@@ -43,6 +43,7 @@ impl JobState {
             launch,
         };
         self.members.insert(peer.incarnation, member);
+        self.refusals.forget_address(peer.address);
         self.hosts.record_join(peer.address.ip());
         self.announce_role(peer.incarnation, events);
     }
@@ -183,13 +184,15 @@ impl JobState {
             self.record_rank_failure(failure, events);
             self.rank_failures.replaced_workers.extend(self.get_worker_index(incarnation));
         }
+        let is_slow = matches!(reason, FenceReason::Slow(_));
+        self.slow_slots.extend(self.find_slot(incarnation).filter(|_| is_slow));
         let member = self.members.remove(&incarnation)?;
         if matches!(reason, FenceReason::Faulty(_) | FenceReason::FailingRanks(_)) {
             self.faulty_nodes.insert(member.node);
         }
         // A job that has yet to start may need the node.
         let is_final = member.is_draining && self.phase == Phase::Running;
-        self.fenced.insert(incarnation, is_final || *reason == FenceReason::Drained);
+        self.fenced.insert(incarnation, is_final || is_slow || *reason == FenceReason::Drained);
         self.launches_with_fenced_nodes.insert(member.launch);
         if let FenceReason::BrokenLinks { nodes, evidence } = reason {
             self.broken_links.insert(member.node, nodes.clone());

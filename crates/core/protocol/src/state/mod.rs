@@ -8,6 +8,7 @@ mod neighbors;
 mod outage;
 mod pieces;
 mod rank_failures;
+mod refusals;
 mod replacements;
 mod signals;
 mod speculation;
@@ -35,6 +36,7 @@ pub use handover::Handover;
 pub use neighbors::HostHistory;
 pub use outage::Outage;
 pub use rank_failures::RankFailureHistory;
+pub use refusals::Refusals;
 pub use speculation::Speculation;
 pub use stripe::{Repair, Slot, Stripe};
 
@@ -56,6 +58,8 @@ pub struct JobState {
     /// The nodes that were fenced for a fault while they were alive. As spares they are assigned last.
     pub faulty_nodes: BTreeSet<NodeId>,
     pub hosts: HostHistory,
+    /// Empty once the job runs.
+    pub refusals: Refusals,
     pub voters: BTreeSet<Incarnation>,
     pub learners: BTreeSet<Incarnation>,
     /// The voters before the last handover, while an entry needs a majority of them too.
@@ -221,6 +225,7 @@ impl JobState {
             broken_links: BTreeMap::new(),
             faulty_nodes: BTreeSet::new(),
             hosts: HostHistory::default(),
+            refusals: Refusals::default(),
             voters: BTreeSet::from([incarnation]),
             learners: BTreeSet::new(),
             previous_voters: BTreeSet::new(),

@@ -193,7 +193,11 @@ impl Checker<'_> {
 
     /// A recovery can need the rebuild of a worker, that of the parity, an epoch and a handover.
     fn get_recovery_timeout(&self) -> Time {
-        RECOVERY_TIMEOUT + 4 * self.scenario.get_max_link_time()
+        let slow_node_time =
+            self.scenario.link_rates.as_ref().and(self.scenario.job.slow_node_timeout);
+        RECOVERY_TIMEOUT
+            + 4 * self.scenario.get_max_link_time()
+            + 3 * slow_node_time.unwrap_or_default().as_micros() as Time
     }
 
     /// Checks, at the commit that leads to `state`, that a job without recent faults saves an epoch
@@ -263,6 +267,9 @@ impl Checker<'_> {
             Event::EpochAborted { .. } => Mark::EpochAborted,
             Event::NodeFenced { reason, .. } if reason.starts_with("broken link") => {
                 Mark::BrokenLinkFenced
+            }
+            Event::NodeFenced { reason, .. } if reason.contains("holds a transfer") => {
+                Mark::SlowTransferNodeReplaced
             }
             Event::NodeFenced { reason, .. } if reason.starts_with("its ranks") => {
                 Mark::CrashingWorkerReplaced

@@ -9,12 +9,15 @@ use respare_types::transfer::TransferRequest;
 use respare_types::{Incarnation, TransferId};
 
 use super::agent::get_host_index;
+use super::services::Slowness;
 use super::shard::ShardHandle;
 use crate::simulation::Simulation;
 use crate::{HostIndex, Mark, TIMEOUT, Time};
 
 /// The slowest healthy link has this fraction of the fastest one's rate.
 const MIN_RATE_FRACTION: f64 = 1.0 / 3.0;
+/// The link of a host with `Slowness::Link` is slower by this factor.
+const SLOW_LINK_FACTOR: f64 = 50.0;
 
 #[derive(Clone, Debug)]
 pub struct LinkRates {
@@ -39,14 +42,12 @@ impl LinkRates {
         }
     }
 
-    /// Returns the rate of a pipeline through all `hosts`.
-    pub fn get_common_rate(&self, hosts: impl Iterator<Item = HostIndex>) -> f64 {
-        hosts.map(|host| self.rates[host]).fold(f64::INFINITY, f64::min)
+    pub fn get_min_rate(&self) -> f64 {
+        self.rates.iter().copied().fold(f64::INFINITY, f64::min)
     }
 
     pub fn get_max_transfer_time(&self) -> Time {
-        let rate = self.get_common_rate(0..self.rates.len());
-        (self.shard_bytes as f64 / rate * TIMEOUT as f64) as Time
+        (self.shard_bytes as f64 / self.get_min_rate() * TIMEOUT as f64) as Time
     }
 }
 
@@ -107,6 +108,16 @@ impl Flows {
 }
 
 impl Simulation<'_> {
+    /// Returns the rate of a pipeline through all `hosts`, if the links have rates.
+    pub fn get_common_rate(&self, hosts: impl Iterator<Item = HostIndex>) -> Option<f64> {
+        let links = self.context.scenario.link_rates.as_ref()?;
+        let rates = hosts.map(|host| match self.hosts[host].slowness {
+            Some(Slowness::Link) => links.rates[host] / SLOW_LINK_FACTOR,
+            _ => links.rates[host],
+        });
+        rates.reduce(f64::min)
+    }
+
     /// Returns whether `request` of `host` moves the state of ranks over links with a limited rate.
     pub fn is_limited_by_links(
         &self,
@@ -130,12 +141,13 @@ impl Simulation<'_> {
         let scenario = self.context.scenario;
         let links = scenario.link_rates.as_ref().expect("the links have rates");
         let participants = request.sources.iter().chain(&request.destinations);
-        let rate =
-            links.get_common_rate(participants.map(|it| get_host_index(it.peer.incarnation)));
+        let hosts = participants.map(|it| get_host_index(it.peer.incarnation));
+        let rate = self.get_common_rate(hosts).expect("the links have rates");
         let (key, now) = ((request.id, request.sources[0].peer.incarnation), self.context.now);
         let moved_bytes = self.network.flows.advance_flow(key, rate, now);
         self.checker.payload_moved_at = Some(now);
-        if links.has_full_queues && request.sources.len() >= MIN_INCAST_SOURCE_COUNT {
+        let is_saturated = self.get_common_rate([host].into_iter()) <= Some(rate / MIN_RATE_FRACTION);
+        if links.has_full_queues && is_saturated && request.sources.len() >= MIN_INCAST_SOURCE_COUNT {
             self.network.flows.fill_queues(host, self.hosts.len(), &mut self.context.random, now);
         }
         let is_complete = moved_bytes >= links.shard_bytes;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use respare_protocol::{Input, NetworkSample, Speed, SpeedProbe};
+use respare_types::Peer;
 
 use super::agent::get_host_index;
 use crate::scenario::choose_time;
@@ -40,6 +41,12 @@ impl Simulation<'_> {
 
     /// Hosts have very different amounts of work, and healthy ones differ by up to 30%.
     pub fn measure_speed(&mut self, host: HostIndex, probe: SpeedProbe) {
+        let get_rate = |peer: &Peer| {
+            self.get_common_rate([host, get_host_index(peer.incarnation)].into_iter())
+        };
+        let limited_time = probe.peers.iter().filter_map(get_rate).reduce(f64::max).map(|rate| {
+            Duration::from_secs_f64((2 * Speed::EXCHANGE_BYTES) as f64 / rate).min(probe.timeout)
+        });
         let get_factor = |host: HostIndex, slowness, factor| {
             if self.hosts[host].slowness == Some(slowness) { factor } else { 1.0 }
         };
@@ -65,7 +72,8 @@ impl Simulation<'_> {
             run_time: create_time(load / contention),
             wait_time: create_time(load - load / contention),
             elapsed_time: Duration::from_secs(1),
-            link_time: link_factors.min().map(|factor| create_time(0.01 * f64::from(factor))),
+            link_time: limited_time
+                .or(link_factors.min().map(|factor| create_time(0.01 * f64::from(factor)))),
             stopped_percent,
             networks: vec![NetworkSample {
                 lost_count,

@@ -54,7 +54,8 @@ fn is_job_variable(name: &OsStr, value: &OsStr) -> bool {
 /// Returns the settings of this process that a worker passes on to its successors.
 pub fn read_job_environment() -> Environment {
     let variables = std::env::vars_os().filter(|(name, value)| is_job_variable(name, value));
-    Environment { variables: variables.collect(), umask: read_umask() }
+    let working_directory = std::env::current_dir().ok();
+    Environment { variables: variables.collect(), umask: read_umask(), working_directory }
 }
 
 /// Canonicalizes the part of `path` that exists.
@@ -74,7 +75,7 @@ fn adopt_environment(directory: &OutputDirectory, record: &LaunchRecord) -> anyh
     let own_variables = select_variables(std::env::vars_os().collect());
     let job_variables = select_variables(record.variables.clone());
     let [job, own] = [&job_variables, &own_variables]
-        .map(|it| Environment { variables: it.clone(), umask: None });
+        .map(|it| Environment { variables: it.clone(), ..Environment::default() });
     crate::script_environment::ADOPTION_REVERSAL.get_or_init(|| job.list_changes(&own));
     // SAFETY: the only other thread writes diagnostics.
     unsafe {
