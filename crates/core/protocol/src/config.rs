@@ -58,6 +58,7 @@ impl JobConfig {
     pub(crate) const SLOW_PROBE_COUNT: u32 = 5;
     /// In failure timeouts; see [`Self::get_termination_timeout`].
     pub const TERMINATION_FACTOR: u32 = 12;
+    pub const MAX_IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 
     /// Returns for how long a fault can delay the response to a terminating signal. By default that is below
     /// the 30 s after which Slurm sends SIGKILL.
@@ -68,6 +69,11 @@ impl JobConfig {
     /// Returns the period of a node's reports to the leader.
     pub(crate) fn get_heartbeat_interval(&self) -> Duration {
         self.failure_timeout / 4
+    }
+
+    /// Returns the period of the leader's heartbeats in an idle job, on which the agents' timers run.
+    pub(crate) fn get_idle_heartbeat_interval(&self) -> Duration {
+        self.get_heartbeat_interval().min(Self::MAX_IDLE_HEARTBEAT_INTERVAL)
     }
 
     /// Returns the period of Raft's clock.
@@ -81,7 +87,7 @@ impl JobConfig {
     }
 
     /// Returns the period in which the nodes measure their speed.
-    pub(crate) fn get_speed_probe_interval(&self) -> Option<Duration> {
+    pub fn get_speed_probe_interval(&self) -> Option<Duration> {
         self.slow_node_timeout.map(|timeout| timeout / Self::SLOW_PROBE_COUNT)
     }
 

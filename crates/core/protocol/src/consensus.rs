@@ -96,6 +96,15 @@ impl Consensus {
         self.raft.tick();
     }
 
+    /// Drops the heartbeats that `tick_clock` has just queued.
+    pub fn discard_heartbeats(&mut self) {
+        self.raft.raft.msgs.retain(|message| message.msg_type != MessageType::MsgHeartbeat);
+    }
+
+    pub fn send_heartbeats(&mut self) {
+        self.raft.ping();
+    }
+
     /// Returns whether the message acknowledges one that this member has sent as the current leader.
     pub fn receive_message(&mut self, bytes: &[u8]) -> bool {
         use MessageType::{MsgAppendResponse, MsgHeartbeatResponse};

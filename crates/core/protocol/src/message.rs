@@ -91,6 +91,8 @@ pub enum MemberMessage {
         report: Box<Report>,
     },
     Update(Update),
+    /// The leader's periodic `Update` in an idle job. The member answers it with a report.
+    Heartbeat(Update),
     Ping,
     /// Like `Ping`, with padding that fills a packet of the largest size.
     LargePing(#[serde(with = "serde_bytes")] Vec<u8>),
@@ -192,6 +194,8 @@ pub struct Report {
     pub drain_requests: Vec<Incarnation>,
     pub cancelled_launch: Option<respare_types::LaunchId>,
     pub speed: Option<((u64, u32), Speed)>,
+    /// Whether every local rank has kept its rate of calls lately.
+    pub has_steady_ranks: bool,
     /// `NodeConfig::memory_budget_bytes`.
     pub memory_budget_bytes: u64,
     pub memory_shortage: Option<respare_types::ranks::MemoryShortage>,

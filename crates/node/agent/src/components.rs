@@ -22,6 +22,7 @@ use crate::inbox::{Inbox, Received};
 use crate::memory_kills::MemoryKillMonitor;
 use crate::mount_probe::MountProbe;
 use crate::priority::{compute_data_plane_niceness, get_background_niceness, run_with_niceness};
+use crate::timers::Timers;
 
 /// Bounds the connections that wait for this node to learn that it is a worker.
 const MAX_EARLY_CONNECTION_COUNT: usize = 8192;
@@ -44,11 +45,17 @@ pub(crate) struct Components<'a> {
     /// The members at the last call of `respare_supervisor::hold_code_files`.
     code_file_holders: BTreeSet<Incarnation>,
     is_cut_off: bool,
+    has_steady_ranks: bool,
     lease_deadline: Instant,
 }
 
 impl<'a> Components<'a> {
-    pub fn spawn(config: &'a AgentConfig, dialer: Dialer, inbox: Inbox) -> io::Result<Self> {
+    pub fn spawn(
+        config: &'a AgentConfig,
+        dialer: Dialer,
+        inbox: Inbox,
+        timers: Timers,
+    ) -> io::Result<Self> {
         if config.resources.shares_pages {
             respare_supervisor::enable_page_sharing()?;
         }
@@ -79,7 +86,7 @@ impl<'a> Components<'a> {
         let (supervisor, early_connections, reserved_for) = (None, Vec::new(), None);
         Ok(Self {
             transfer_engine,
-            mount_probe: MountProbe::spawn(inbox.clone(), config.job.failure_timeout),
+            mount_probe: MountProbe::spawn(inbox.clone(), config.job.failure_timeout, timers),
             clock,
             config,
             dialer,
@@ -91,6 +98,7 @@ impl<'a> Components<'a> {
             reserved_for,
             code_file_holders: BTreeSet::new(),
             is_cut_off: false,
+            has_steady_ranks: false,
             lease_deadline: Instant::now(),
         })
     }
@@ -136,6 +144,18 @@ impl<'a> Components<'a> {
         if std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off {
             supervisor.set_ranks_paused(is_cut_off);
         }
+    }
+
+    /// Call it after every poll of the node. Returns whether there are ranks, and all of them progress.
+    pub fn watch_ranks(&mut self) -> bool {
+        let Some(supervisor) = &mut self.supervisor else { return false };
+        // A slowdown shows before the next round of speed probes would be due.
+        let window = self.config.job.get_speed_probe_interval().map(|interval| interval / 2);
+        let is_steady = window.is_some_and(|window| supervisor.has_steady_ranks(window));
+        if std::mem::replace(&mut self.has_steady_ranks, is_steady) != is_steady {
+            self.inbox.deliver_input(Received::Input(Input::RanksSteady(is_steady)));
+        }
+        supervisor.watch_progress()
     }
 
     pub fn get_supervisor(&self) -> Option<&Supervisor> {

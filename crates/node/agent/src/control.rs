@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
-
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::claim::ExitCheck;
 use crate::inbox::{Inbox, Received};
+use crate::timers::{Timer, Timers};
 
 const QUEUE_CAPACITY: usize = 256;
 /// A dying agent can still accept a connection and then reset it.
@@ -48,6 +49,7 @@ pub(crate) struct ControlNetwork {
     dialer: Dialer,
     inbox: Inbox,
     failure_timeout: Duration,
+    timers: Timers,
     exit_check: ExitCheck,
     queues: HashMap<Destination, mpsc::Sender<Vec<u8>>>,
 }
@@ -57,9 +59,10 @@ impl ControlNetwork {
         dialer: Dialer,
         inbox: Inbox,
         failure_timeout: Duration,
+        timers: Timers,
         exit_check: ExitCheck,
     ) -> Self {
-        Self { dialer, inbox, failure_timeout, exit_check, queues: HashMap::new() }
+        Self { dialer, inbox, failure_timeout, timers, exit_check, queues: HashMap::new() }
     }
 
     pub fn send_message(&mut self, destination: Destination, message: Message) -> io::Result<()> {
@@ -100,6 +103,7 @@ impl ControlNetwork {
             inbox,
             destination,
             failure_timeout: self.failure_timeout,
+            timers: self.timers.clone(),
             exit_check: self.exit_check.clone(),
             queue,
         };
@@ -112,6 +116,7 @@ struct Link {
     inbox: Inbox,
     destination: Destination,
     failure_timeout: Duration,
+    timers: Timers,
     exit_check: ExitCheck,
     queue: mpsc::Receiver<Vec<u8>>,
 }
@@ -212,7 +217,7 @@ impl Link {
             u32::try_from(self.failure_timeout.as_millis()).unwrap_or(u32::MAX);
         rustix::net::sockopt::set_tcp_user_timeout(&stream, timeout_milliseconds)?;
         let (reader, mut writer) = stream.split();
-        let is_active = AtomicBool::new(true);
+        let is_active = AtomicBool::new(false);
         let read_frames = async {
             let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
             while let Some((sender, message)) = read_frame::<Frame>(&mut reader).await? {
@@ -230,8 +235,7 @@ impl Link {
             Ok(())
         };
         let write_frames = async {
-            let mut idle_timer = tokio::time::interval(self.failure_timeout * 8);
-            idle_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+            let mut period = pin!(self.timers.wait_for_period(Timer::UnusedConnection));
             let mut frames = Vec::new();
             loop {
                 tokio::select! {
@@ -239,8 +243,9 @@ impl Link {
                         is_active.store(true, Ordering::Relaxed);
                         writer.write_all(&std::mem::take(&mut frames).concat()).await?;
                     }
-                    _ = idle_timer.tick() => if !is_active.swap(false, Ordering::Relaxed) {
-                        return write_frame::<Frame>(&mut writer, &None).await;
+                    () = &mut period => match is_active.swap(false, Ordering::Relaxed) {
+                        true => period.set(self.timers.wait_for_period(Timer::UnusedConnection)),
+                        false => return write_frame::<Frame>(&mut writer, &None).await,
                     }
                 }
             }
@@ -276,8 +281,13 @@ mod tests {
         tokio::spawn(endpoint.serve(move |accepted| drop(connection_sender.send(accepted))));
         let stream = peer_dialer.connect(dialer.get_local_peer(), Service::Control).await.unwrap();
         let (sender, inputs) = mpsc::unbounded_channel();
-        let mut network =
-            ControlNetwork::new(dialer, Inbox(sender), FAILURE_TIMEOUT, ExitCheck::new(|_| false));
+        let mut network = ControlNetwork::new(
+            dialer,
+            Inbox(sender),
+            FAILURE_TIMEOUT,
+            Timers::new(FAILURE_TIMEOUT),
+            ExitCheck::new(|_| false),
+        );
         network.accept_connection(connections.recv().await.unwrap()).unwrap();
         (network, inputs, peer_dialer.get_local_peer(), stream)
     }

@@ -48,6 +48,7 @@ use crate::signals::{
     list_termination_signals, wait_for_interruption,
 };
 use crate::speed_probe::{SpeedProber, serve_exchange};
+use crate::timers::{Alarm, Timers};
 use crate::waiting::WaitMonitor;
 
 /// The inputs handled between two polls of the state machine.
@@ -157,10 +158,17 @@ pub(crate) async fn run_incarnation(
 ) -> io::Result<Exit> {
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let (inbox, dialer) = (Inbox(sender), endpoint.get_dialer());
+    let (timers, alarm) = (Timers::new(config.job.failure_timeout), Alarm::new()?);
+    let is_undisturbed = watch::Sender::new(false);
     // Agents on loopback share their host, whose interfaces their ranks do not need.
     if !config.address.ip().is_loopback() {
-        tokio::spawn(watch_ports(inbox.clone()));
-        tokio::spawn(probe_ports(inbox.clone(), dialer.clone(), config.job.failure_timeout));
+        tokio::spawn(watch_ports(inbox.clone(), timers.clone(), is_undisturbed.subscribe()));
+        tokio::spawn(probe_ports(
+            inbox.clone(),
+            dialer.clone(),
+            config.job.failure_timeout,
+            timers.clone(),
+        ));
     }
     let connection_inbox = inbox.clone();
     tokio::spawn(
@@ -214,8 +222,13 @@ pub(crate) async fn run_incarnation(
         .then(|| LocalPeers::bind(own, config.job.failure_timeout / 8))
         .transpose()?;
     let exit_check = history.claimant.create_exit_check(dialer.get_local_peer().address);
-    let control =
-        ControlNetwork::new(dialer.clone(), inbox.clone(), config.job.failure_timeout, exit_check);
+    let control = ControlNetwork::new(
+        dialer.clone(),
+        inbox.clone(),
+        config.job.failure_timeout,
+        timers.clone(),
+        exit_check,
+    );
     let mut event_loop = EventLoop {
         config,
         history,
@@ -224,7 +237,7 @@ pub(crate) async fn run_incarnation(
         signal_time: Instant::now(),
         obstacle_time: None,
         control,
-        components: Components::spawn(config, dialer.clone(), inbox.clone())?,
+        components: Components::spawn(config, dialer.clone(), inbox.clone(), timers.clone())?,
         events: EventQueue::spawn(Arc::clone(&config.reporter), config.job.failure_timeout)?,
         scrubber: Scrubber::new(config.scrub_interval),
         local_peers,
@@ -259,10 +272,13 @@ pub(crate) async fn run_incarnation(
             }
             return Ok(Exit::Terminated(termination));
         }
-        // Timing out is the regular way to reach the next poll.
+        let value = event_loop.components.watch_ranks() && event_loop.node.is_idle();
+        is_undisturbed.send_if_modified(|it| std::mem::replace(it, value) != value);
         let poll_interval = event_loop.node.get_poll_interval().min(MAX_IDLE_TIME);
+        timers.expire_timers(poll_interval);
         tokio::select! {
-            _ = timeout(poll_interval, receiver.recv_many(&mut batch, MAX_BATCH_SIZE)) => {}
+            _ = receiver.recv_many(&mut batch, MAX_BATCH_SIZE) => {}
+            result = alarm.wait_for_delay(poll_interval) => result?,
             number = signal_receiver.receive_signal() => batch.push(Received::Signal(number)),
         }
         event_loop.history.stall_detector.record_activity();

@@ -31,6 +31,7 @@ pub mod signal_clock;
 pub mod signals;
 mod speed_probe;
 mod stderr_spool;
+mod timers;
 mod waiting;
 
 use std::io;

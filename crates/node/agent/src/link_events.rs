@@ -7,6 +7,8 @@ use std::os::fd::OwnedFd;
 use rustix::io::Errno;
 use rustix::net::netlink::SocketAddrNetlink;
 use rustix::net::{AddressFamily, RecvFlags, SocketFlags, SocketType, bind, netdevice, recv};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
 /// Of `nlmsghdr::nlmsg_type`.
 const TYPE_OFFSET: usize = 4;
@@ -15,7 +17,7 @@ const INDEX_OFFSET: usize = size_of::<libc::nlmsghdr>() + 4;
 /// Of `ifinfomsg::ifi_flags`.
 const FLAGS_OFFSET: usize = INDEX_OFFSET + 4;
 
-pub(crate) struct LinkEvents(OwnedFd);
+pub(crate) struct LinkEvents(AsyncFd<OwnedFd>);
 
 impl LinkEvents {
     pub fn subscribe() -> io::Result<Self> {
@@ -24,7 +26,14 @@ impl LinkEvents {
             rustix::net::socket_with(AddressFamily::NETLINK, SocketType::RAW, flags, None)?;
         let groups = libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR;
         bind(&socket, &SocketAddrNetlink::new(0, groups as u32))?;
-        Ok(Self(socket))
+        // SAFETY: the `AsyncFd` owns the descriptor, which nothing else closes or replaces.
+        Ok(Self(unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?))
+    }
+
+    /// Waits until an interface or an address changes in any way. Call `take_lost_interfaces` next.
+    pub async fn wait_for_change(&self) {
+        // It fails only while the runtime shuts down.
+        self.0.readable().await.iter_mut().for_each(|guard| guard.clear_ready());
     }
 
     /// Returns the names of the interfaces that have had such a loss since the previous call.
@@ -62,8 +71,8 @@ mod tests {
         }
     }
 
-    #[test]
-    fn privileged_loss_that_has_ended_is_reported_once() {
+    #[tokio::test]
+    async fn privileged_loss_that_has_ended_is_reported_once() {
         // SAFETY: the call takes an integer, and affects only this thread and its children.
         assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNET) }, 0);
         run_ip_commands(&["link set lo up"]);
@@ -71,6 +80,7 @@ mod tests {
         run_ip_commands(&["link set lo mtu 9000", "address add 10.0.0.1/24 dev lo"]);
         assert_eq!(events.take_lost_interfaces(), [""; 0]);
         run_ip_commands(&["address delete 10.0.0.1/24 dev lo", "address add 10.0.0.1/24 dev lo"]);
+        events.wait_for_change().await;
         assert_eq!(events.take_lost_interfaces(), ["lo"]);
         run_ip_commands(&["link set lo down", "link set lo up"]);
         assert!(events.take_lost_interfaces().contains(&"lo".to_owned()));

@@ -16,10 +16,13 @@ use respare_types::{Epoch, Incarnation, JobId};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 use rustix::io::Errno;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::sync::oneshot::error::TryRecvError;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout_at;
 
 use crate::config::AgentConfig;
 use crate::inbox::{Inbox, Received};
+use crate::timers::{Timer, Timers};
 
 /// The failure timeouts between two probes of a healthy node that is no voter. Any other waits for one.
 const INTERVAL_FACTOR: u64 = 8;
@@ -126,6 +129,12 @@ struct ProbeState {
     write_started_at: Option<Instant>,
 }
 
+struct PendingProbe {
+    /// From then on, the mount counts as unresponsive.
+    deadline: Instant,
+    end: oneshot::Receiver<()>,
+}
+
 #[derive(Clone)]
 pub(crate) struct MountProbe {
     state: Arc<Mutex<ProbeState>>,
@@ -135,9 +144,9 @@ pub(crate) struct MountProbe {
 
 impl MountProbe {
     /// Starts the periodic probes, which end with the current runtime.
-    pub fn spawn(inbox: Inbox, failure_timeout: Duration) -> Self {
+    pub fn spawn(inbox: Inbox, failure_timeout: Duration, timers: Timers) -> Self {
         let probe = Self { state: Arc::default(), inbox, failure_timeout };
-        tokio::spawn(probe.clone().probe_periodically());
+        tokio::spawn(probe.clone().probe_periodically(timers));
         probe
     }
 
@@ -198,32 +207,28 @@ impl MountProbe {
         }
     }
 
-    /// Uses a thread that nobody joins, since the call can block for ever. The job's other file systems are
-    /// tested only `after_error`, and while a fault lasts, because only workers need them.
-    /// `on_end` learns whether the probe has found a fault.
-    fn start_probe(&self, after_error: bool, on_end: impl FnOnce(bool) + Send + 'static) {
-        let Some((path, job)) = self.lock_state().target.clone() else { return on_end(false) };
-        let probe = self.clone();
-        run_in_background(move || {
-            let tests_all_mounts = after_error || probe.lock_state().has_lost_other_mount;
-            let staging = get_staging_path(&path, job);
-            let fault = match touch_directory(&staging) {
-                Ok(()) | Err(Errno::NOSPC | Errno::DQUOT) => {
-                    let fault = tests_all_mounts
-                        .then(|| find_lost_mount(&OutputDirectory::new(&path, job)))
-                        .flatten();
-                    if tests_all_mounts {
-                        probe.lock_state().has_lost_other_mount = fault.is_some();
-                    }
-                    let fault = fault.or_else(|| probe.find_full_disk(&staging));
-                    fault.or_else(|| probe.find_write_error(&staging))
+    /// Returns whether it has found a fault. It can block for ever, so nobody may join its thread. The job's other
+    /// file systems are tested only `after_error`, and while a fault lasts, because only workers need them.
+    fn run_probe(&self, after_error: bool) -> bool {
+        let Some((path, job)) = self.lock_state().target.clone() else { return false };
+        let tests_all_mounts = after_error || self.lock_state().has_lost_other_mount;
+        let staging = get_staging_path(&path, job);
+        let fault = match touch_directory(&staging) {
+            Ok(()) | Err(Errno::NOSPC | Errno::DQUOT) => {
+                let fault = tests_all_mounts
+                    .then(|| find_lost_mount(&OutputDirectory::new(&path, job)))
+                    .flatten();
+                if tests_all_mounts {
+                    self.lock_state().has_lost_other_mount = fault.is_some();
                 }
-                Err(error) => Some(describe_fault(&OutputDirectory::new(&path, job), error)),
-            };
-            let has_fault = fault.is_some();
-            probe.report_fault(fault);
-            on_end(has_fault);
-        });
+                let fault = fault.or_else(|| self.find_full_disk(&staging));
+                fault.or_else(|| self.find_write_error(&staging))
+            }
+            Err(error) => Some(describe_fault(&OutputDirectory::new(&path, job), error)),
+        };
+        let has_fault = fault.is_some();
+        self.report_fault(fault);
+        has_fault
     }
 
     /// Makes the probes also test for free space, until they find it.
@@ -264,7 +269,8 @@ impl MountProbe {
     /// Call it before an error is reported that a lost mount can cause. It blocks for a limited time.
     pub fn probe_before_error(&self) {
         let (sender, result) = mpsc::channel();
-        self.start_probe(true, move |has_fault| _ = sender.send(has_fault));
+        let probe = self.clone();
+        run_in_background(move || _ = sender.send(probe.run_probe(true)));
         // A fault that is only retained must not renew itself.
         let may_have_fault = result.recv_timeout(self.failure_timeout / 2).unwrap_or(true);
         let mut state = self.lock_state();
@@ -300,32 +306,48 @@ impl MountProbe {
 
     /// Executes `Action::CheckMount`.
     pub fn check_mount(&self, epoch: Epoch) {
-        let probe = self.clone();
+        let (probe, pending) = (self.clone(), self.start_probe(false));
         tokio::spawn(async move {
-            probe.wait_for_answer().await;
+            probe.wait_for_answer(pending).await;
             probe.inbox.deliver_input(Received::Input(Input::MountChecked(epoch)));
         });
     }
 
-    async fn wait_for_answer(&self) {
-        let (sender, mut end) = oneshot::channel::<()>();
-        self.start_probe(false, move |_| drop(sender));
-        if timeout(self.failure_timeout, &mut end).await.is_err() {
+    fn start_probe(&self, may_test_write: bool) -> PendingProbe {
+        let (probe, (sender, end)) = (self.clone(), oneshot::channel());
+        spawn_blocking(move || {
+            probe.run_probe(false);
+            drop(sender);
+            if may_test_write {
+                probe.start_write_test();
+            }
+        });
+        PendingProbe { deadline: Instant::now() + self.failure_timeout, end }
+    }
+
+    async fn wait_for_answer(&self, PendingProbe { deadline, mut end }: PendingProbe) {
+        if end.try_recv() == Err(TryRecvError::Empty)
+            && timeout_at(deadline.into(), &mut end).await.is_err()
+        {
             self.report_fault(Some(MountFault::Unresponsive));
             let _ = end.await;
         }
     }
 
-    async fn probe_periodically(self) {
+    /// The end of a probe does not wake this thread, unless it has lasted for the whole period.
+    async fn probe_periodically(self, timers: Timers) {
+        let mut pending = None;
         for tick in 1_u64.. {
-            sleep(self.failure_timeout).await;
+            timers.wait_for_period(Timer::MountProbe).await;
+            if let Some(pending) = pending.take() {
+                self.wait_for_answer(pending).await;
+            }
             let is_urgent = {
                 let state = self.lock_state();
                 state.is_urgent || state.fault.is_some() || state.write_started_at.is_some()
             };
             if is_urgent || tick.is_multiple_of(INTERVAL_FACTOR) {
-                self.wait_for_answer().await;
-                self.start_write_test();
+                pending = Some(self.start_probe(true));
             }
         }
     }

@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fs, io};
 
+use futures::future::OptionFuture;
 use if_addrs::IfAddr;
 use rand::seq::IteratorRandom;
 use respare_net::Dialer;
@@ -14,31 +17,32 @@ use respare_protocol::{Input, JobState, LostPort};
 use respare_shard::Shard;
 use respare_types::ranks::{RankEvent, RankFailure, RankFailureKind};
 use respare_types::{Epoch, Generation, Incarnation, Peer, Rank};
-use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::inbox::{Inbox, Received};
 use crate::link_events::LinkEvents;
 use crate::link_probe::list_used_ports;
 use crate::loss_probe::{Finding, assess_interfaces};
 use crate::port_usage::PortUsage;
+use crate::timers::{Timer, Timers};
 
-/// Shorter than the time for which the coordinator collects the failures of ranks.
+/// The least time between two lists. It is shorter than the time for which the coordinator collects the failures of ranks.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RDMA_DEVICES_DIRECTORY: &str = "/sys/class/infiniband";
 /// With four peers, two nodes that share a fault are still the minority.
 const PROBE_PEER_COUNT: usize = 4;
-/// The time between two probes, in failure timeouts, for a worker whose ranks are stalled.
-const WORKER_INTERVAL_FACTOR: u32 = 4;
-/// The same for a node that may have to replace a worker.
-const SUCCESSOR_INTERVAL_FACTOR: u32 = 10;
 
 /// The ports that this process has seen up. A later incarnation misses them too.
 static KNOWN_PORTS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+/// Whether any of them is an RDMA port.
+static HAS_RDMA_PORTS: AtomicBool = AtomicBool::new(false);
 /// The ports that have passed a probe for packet loss.
 static PROVEN_PORTS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
 /// The ports that have failed the last one.
 static LOSSY_PORTS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+/// Announces a change of `LOSSY_PORTS`, or of whether those are in `PROVEN_PORTS`.
+static PROBE_ENDED: Notify = Notify::const_new();
 
 /// The job's view of a node whose ports are to be probed.
 pub(crate) struct ProbePlan {
@@ -103,12 +107,25 @@ fn select_lossy_ports(
     &list_ports(Finding::Lossy) | &silent_ports
 }
 
+fn set_lossy_ports(ports: BTreeSet<String>) {
+    let mut lossy_ports = LOSSY_PORTS.lock().expect("no holder panics");
+    if !(ports.is_empty() && lossy_ports.is_empty()) {
+        PROBE_ENDED.notify_one();
+    }
+    *lossy_ports = ports;
+}
+
 /// Keeps `LOSSY_PORTS` up to date. A worker whose ranks progress probes only once, for `PROVEN_PORTS`.
-pub(crate) async fn probe_ports(inbox: Inbox, dialer: Dialer, failure_timeout: Duration) {
+pub(crate) async fn probe_ports(
+    inbox: Inbox,
+    dialer: Dialer,
+    failure_timeout: Duration,
+    timers: Timers,
+) {
     let (mut peers, mut has_probed) = (Vec::new(), false);
     let (mut usage, mut last_stall) = (PortUsage::default(), None);
     loop {
-        sleep(failure_timeout / 2).await;
+        timers.wait_for_period(Timer::PortProbe).await;
         let (sender, plan) = oneshot::channel();
         inbox.deliver_input(Received::ProbePlanRequest(sender));
         let plan = plan.await.ok().flatten();
@@ -123,7 +140,7 @@ pub(crate) async fn probe_ports(inbox: Inbox, dialer: Dialer, failure_timeout: D
         let plan = plan.filter(|plan| !(plan.is_progressing && has_probed));
         let Some(ProbePlan { is_worker, is_progressing, has_outage, other_members, .. }) = plan
         else {
-            LOSSY_PORTS.lock().expect("no holder panics").clear();
+            set_lossy_ports(BTreeSet::new());
             continue;
         };
         if peers.is_empty() || !peers.iter().all(|peer| other_members.contains(peer)) {
@@ -148,14 +165,19 @@ pub(crate) async fn probe_ports(inbox: Inbox, dialer: Dialer, failure_timeout: D
         if is_worker && !has_outage && !is_stall_repeated {
             ports.retain(|name| usage.may_use_port(name));
         }
-        *LOSSY_PORTS.lock().expect("no holder panics") = ports;
-        let factor = if is_worker { WORKER_INTERVAL_FACTOR } else { SUCCESSOR_INTERVAL_FACTOR };
-        sleep(factor * failure_timeout).await;
+        set_lossy_ports(ports);
+        let timer = if is_worker { Timer::WorkerPortProbe } else { Timer::SuccessorPortProbe };
+        timers.wait_for_period(timer).await;
     }
 }
 
-/// Delivers every change of the lost ports.
-pub(crate) async fn watch_ports(inbox: Inbox) {
+/// Delivers every change of the lost ports. The kernel announces none of an RDMA port, so those are polled,
+/// except while `is_undisturbed` shows that the job is idle and the local ranks progress.
+pub(crate) async fn watch_ports(
+    inbox: Inbox,
+    timers: Timers,
+    mut is_undisturbed: watch::Receiver<bool>,
+) {
     let mut reported_ports = Vec::new();
     let link_events = LinkEvents::subscribe()
         .inspect_err(|error| tracing::debug!("cannot watch the network interfaces: {error}"));
@@ -172,7 +194,19 @@ pub(crate) async fn watch_ports(inbox: Inbox) {
             Ok(_) => {}
             Err(error) => tracing::debug!("cannot list the network interfaces: {error}"),
         }
-        sleep(POLL_INTERVAL).await;
+        let next_list_time = Instant::now() + POLL_INTERVAL;
+        let needs_poll = link_events.is_err() || HAS_RDMA_PORTS.load(Relaxed);
+        let link_change =
+            OptionFuture::from(link_events.as_ref().ok().map(LinkEvents::wait_for_change));
+        tokio::select! {
+            Some(()) = link_change => {}
+            () = PROBE_ENDED.notified() => {}
+            () = timers.wait_for_period(Timer::PortList) => {}
+            Ok(_) = is_undisturbed.wait_for(|&it| !it), if needs_poll => {}
+        }
+        if Instant::now() < next_list_time {
+            sleep_until(next_list_time).await;
+        }
         // An outage can begin and end between two lists.
         let lost_names = link_events.as_ref().map(LinkEvents::take_lost_interfaces);
         let is_unreported = |name: &String| {
@@ -199,6 +233,7 @@ pub(crate) fn get_subnet(interface: &if_addrs::Interface) -> IpAddr {
 
 fn list_lost_ports() -> io::Result<Vec<LostPort>> {
     let mut active_ports = list_active_rdma_ports(Path::new(RDMA_DEVICES_DIRECTORY));
+    HAS_RDMA_PORTS.fetch_or(!active_ports.is_empty(), Relaxed);
     active_ports.extend(list_active_interfaces()?.map(|interface| interface.name));
     let mut known_ports = KNOWN_PORTS.lock().expect("no holder panics");
     known_ports.extend(active_ports.iter().cloned());

@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use libc::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU};
+use respare_protocol::JobConfig;
 use respare_types::signal::{Burst, JobSignal};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
@@ -15,8 +16,10 @@ use tokio::sync::watch;
 /// The signals that are only forwarded.
 pub const USER_SIGNALS: [i32; 2] = [SIGUSR1, SIGUSR2];
 
-/// The longest time between two calls of [`StallDetector::record_activity`] in an idle event loop.
-pub const MAX_IDLE_TIME: Duration = Duration::from_millis(500);
+/// The longest time between two calls of [`StallDetector::record_activity`] in an idle event loop. The next
+/// heartbeat of an idle job arrives earlier.
+pub const MAX_IDLE_TIME: Duration =
+    JobConfig::MAX_IDLE_HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(125));
 const MIN_STALL_TIME: Duration = Duration::from_secs(1);
 
 static INTERRUPTION: LazyLock<watch::Sender<bool>> = LazyLock::new(Default::default);

@@ -65,6 +65,7 @@ mod output_fingerprints;
 mod outside_directory_changes;
 pub mod parallel;
 mod patch_writer;
+pub mod periodic;
 mod plans;
 mod progress;
 pub mod publication_marker;

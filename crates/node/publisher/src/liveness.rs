@@ -11,7 +11,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -27,6 +27,7 @@ use crate::directory::{OutputDirectory, find_metadata, is_absent, remove_file_if
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::file_system::is_shareable;
 use crate::nfs;
+use crate::periodic::wait_for_period;
 use crate::plans::PLANS_DIRECTORY;
 use crate::plans::unconfirmed::commit_unconfirmed_epochs;
 use crate::record_refresh::start_record_refresh;
@@ -165,7 +166,7 @@ impl JobLock {
         if !is_locked || is_shareable(path)? {
             let file = file.clone();
             let send_heartbeats = move || {
-                while receiver.recv_timeout(HEARTBEAT_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                while wait_for_period(&receiver, HEARTBEAT_INTERVAL) {
                     // A missed heartbeat is followed by others.
                     let _ = file.set_modified(SystemTime::now());
                 }

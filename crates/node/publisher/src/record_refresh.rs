@@ -5,13 +5,14 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, utimensat};
 
 use crate::directory::OutputDirectory;
+use crate::periodic::wait_for_period;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_RECORD_AGE: Duration = Duration::from_secs(3600);
@@ -48,7 +49,7 @@ pub(crate) fn start_record_refresh(
 ) -> io::Result<mpsc::Sender<()>> {
     let (sender, receiver) = mpsc::channel();
     let poll = move || {
-        while receiver.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+        while wait_for_period(&receiver, POLL_INTERVAL) {
             let time = lock_path.metadata().and_then(|lock| lock.accessed());
             if time.is_ok_and(|time| time.elapsed().is_ok_and(|age| age > MAX_RECORD_AGE))
                 && update_access_time(&lock_path).is_ok()

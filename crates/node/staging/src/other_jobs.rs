@@ -9,7 +9,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -24,6 +24,7 @@ use respare_publisher::has_job_ended;
 use respare_publisher::liveness::has_live_agents;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
+use respare_publisher::periodic::wait_for_period;
 use respare_publisher::publishing_lock::PublishingLock;
 use respare_types::{Epoch, JobId};
 
@@ -32,9 +33,9 @@ use crate::workspace::{Layer, Workspace};
 
 const REQUEST_NAME: &str = "epoch-request";
 const CREATION_SUFFIX: &str = "creating";
-const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const REQUEST_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A job that has not removed a request after this time counts as killed.
-const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(6500);
 /// The other job may be unable to save an epoch, for example because it waits for this one.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(15);
 /// After this time, the call that was to create a working copy has failed.
@@ -92,7 +93,7 @@ impl OtherJobs {
         let ((sender, receiver), path) =
             (mpsc::channel(), workspace.directory.staging.join(REQUEST_NAME));
         let poll_requests = move || {
-            while receiver.recv_timeout(REQUEST_POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            while wait_for_period(&receiver, REQUEST_POLL_INTERVAL) {
                 if is_present(&path) && remove_file_if_present(&path).is_ok() {
                     request_epoch();
                 }

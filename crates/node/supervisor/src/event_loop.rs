@@ -21,7 +21,7 @@ use respare_types::{Epoch, Generation, Rank};
 use tempfile::TempDir;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{sleep_until, timeout};
 
 use crate::connection::NewConnection;
 use crate::descendants::kill_descendants;
@@ -36,6 +36,8 @@ use crate::{SharedShard, SupervisorConfig};
 const MAX_EARLY_CONNECTION_COUNT: usize = 1 << 16;
 /// Bounds the wait for killed ranks, which can be stuck in the kernel.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+/// The ticks continue for this long after any other input.
+const IDLE_TICK_COUNT: u32 = 4;
 
 pub(crate) enum Input {
     Command(RankCommand<SharedShard>),
@@ -44,6 +46,8 @@ pub(crate) enum Input {
         succeeded: bool,
     },
     Tick,
+    /// See `ProgressWatch`.
+    WatchEnded,
     SetPaused(bool),
     NetworkOutage,
     /// The agent has received the signal with this number.
@@ -129,6 +133,7 @@ pub(crate) struct Context {
     pub image_runtime: RefCell<Option<respare_image_launcher::ImageRuntime>>,
     pub dialer: Dialer,
     pub lease_registry: crate::lease::LeaseRegistry,
+    pub progress_watch: Arc<crate::idle::ProgressWatch>,
     pub socket_name: String,
     /// This node's subdirectory of `config.ram_directory`, created on demand.
     pub ram_directory: PathBuf,
@@ -178,8 +183,10 @@ struct EventLoop {
 }
 
 pub(crate) async fn run_event_loop(context: Context, mut inputs: UnboundedReceiver<Input>) {
-    let mut ticks = interval(crate::watchdog::get_tick_interval(&context.config));
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let tick_interval = crate::watchdog::get_tick_interval(&context.config);
+    // `None` while the agent's control thread watches the ranks.
+    let mut tick_time = Some(Instant::now());
+    let mut input_time = Instant::now();
     let mut event_loop = EventLoop {
         context: Rc::new(context),
         worker: None,
@@ -194,20 +201,54 @@ pub(crate) async fn run_event_loop(context: Context, mut inputs: UnboundedReceiv
     loop {
         let input = tokio::select! {
             input = inputs.recv() => input.expect("the context holds a sender"),
-            _ = ticks.tick() => Input::Tick,
+            () = sleep_until(tick_time.unwrap_or(input_time).into()), if tick_time.is_some() => Input::Tick,
         };
+        let is_tick = matches!(input, Input::Tick | Input::WatchEnded);
+        if tick_time.is_none() || matches!(input, Input::Tick) {
+            event_loop.end_progress_watch();
+            tick_time = Some(Instant::now() + tick_interval);
+        }
+        if !is_tick {
+            input_time = Instant::now();
+        }
         if let Input::ShutDown { succeeded } = input {
             return event_loop.shut_down(inputs, succeeded).await;
         }
         event_loop.handle_input(input);
         if inputs.is_empty() {
             event_loop.advance_state();
+            if is_tick
+                && input_time.elapsed() >= IDLE_TICK_COUNT * tick_interval
+                && event_loop.begin_progress_watch()
+            {
+                tick_time = None;
+            }
         }
     }
 }
 
 impl EventLoop {
+    /// No timeout applies to ranks that wait for their lease.
+    fn is_timing_ranks(&self) -> bool {
+        !self.is_paused && !self.context.lease_registry.has_expired()
+    }
+
+    /// Returns whether the ticks can stop.
+    fn begin_progress_watch(&self) -> bool {
+        self.is_timing_ranks()
+            && self.commands.is_empty()
+            && self.worker.as_ref().is_some_and(Worker::begin_progress_watch)
+    }
+
+    fn end_progress_watch(&mut self) {
+        let (times, is_timing) = (self.context.progress_watch.end_watch(), self.is_timing_ranks());
+        if let Some((worker, times)) = self.worker.as_mut().zip(times).filter(|_| is_timing) {
+            worker.record_watched_times(times);
+        }
+    }
+
     fn handle_input(&mut self, input: Input) {
+        let is_timing_ranks = matches!(input, Input::Tick) && self.is_timing_ranks();
         match (input, &mut self.worker) {
             (Input::Command(command), _) => {
                 self.commands.push_back(command);
@@ -241,9 +282,7 @@ impl EventLoop {
             }
             (Input::Output(event), Some(worker)) => worker.handle_output_event(event),
             (Input::AgentSignal(number), Some(worker)) => worker.record_agent_signal(number),
-            (Input::Tick, Some(worker))
-                if !self.is_paused && !self.context.lease_registry.has_expired() =>
-            {
+            (Input::Tick, Some(worker)) if is_timing_ranks => {
                 worker.request_rollback_after_pause();
                 worker.check_ranks();
             }

@@ -5,14 +5,16 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use respare_net::{Accepted, Dialer};
 use respare_shard::BufferPool;
 use respare_types::ranks::{RankCommand, RankEvent};
 use tokio::sync::mpsc;
 
+use crate::call_rate::CallRateMonitor;
 use crate::event_loop::{Context, Input, InputSender, run_event_loop};
+use crate::idle::ProgressWatch;
 use crate::lease::{self, LeaseRenewer, create_lease};
 use crate::output::spawn_output_service;
 use crate::{SharedShard, SupervisorConfig, connection};
@@ -26,6 +28,8 @@ pub struct Supervisor {
     inputs: InputSender,
     has_direct_termination: Arc<AtomicBool>,
     lease_renewer: LeaseRenewer,
+    progress_watch: Arc<ProgressWatch>,
+    call_rates: CallRateMonitor,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -69,7 +73,9 @@ impl Supervisor {
             let name = [output.get_socket_name(), lease::SOCKET_SUFFIX].concat();
             runtime.spawn(lease_registry.serve_processes(connection::bind_listener(&name)?));
         }
+        let progress_watch = Arc::<ProgressWatch>::default();
         let context = Context {
+            progress_watch: progress_watch.clone(),
             lease_registry,
             has_direct_termination: has_direct_termination.clone(),
             output: output.into(),
@@ -90,7 +96,14 @@ impl Supervisor {
                 on_event(RankEvent::NodeFault(message.into()));
             }
         })?;
-        Ok(Self { inputs, has_direct_termination, lease_renewer, thread: Some(thread) })
+        Ok(Self {
+            inputs,
+            has_direct_termination,
+            lease_renewer,
+            progress_watch,
+            call_rates: CallRateMonitor::default(),
+            thread: Some(thread),
+        })
     }
 
     pub fn send(&self, command: RankCommand<SharedShard>) {
@@ -117,6 +130,17 @@ impl Supervisor {
     /// periodically, since a step of the real-time clock can end the lease earlier.
     pub fn renew_leases(&mut self, deadline: Instant) {
         self.lease_renewer.renew_leases(deadline);
+    }
+
+    /// Returns whether all ranks progress, so that the supervisor's thread sleeps. After the first call, that
+    /// thread relies on further ones, at least once per heartbeat.
+    pub fn watch_progress(&self) -> bool {
+        self.progress_watch.sample_ranks(|| self.inputs.send(Input::WatchEnded))
+    }
+
+    /// Returns whether every rank has kept its rate of calls, as measured over each `window`.
+    pub fn has_steady_ranks(&mut self, window: Duration) -> bool {
+        self.call_rates.sample_ranks(self.lease_renewer.get_ranks(), window, Instant::now())
     }
 
     /// Reports the end of an outage of a network port.

@@ -78,6 +78,11 @@ impl LeaseRegistry {
 }
 
 impl LeaseRenewer {
+    /// Returns the control blocks as of the last renewal.
+    pub fn get_ranks(&self) -> &[Weak<SharedControlBlock>] {
+        &self.ranks
+    }
+
     pub fn renew_leases(&mut self, deadline: Instant) {
         self.node_lease.renew_until(deadline);
         self.ranks.extend(std::iter::from_fn(|| self.new_ranks.try_recv().ok()));

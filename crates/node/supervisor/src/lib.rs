@@ -6,6 +6,7 @@
 
 mod budget;
 mod buffers;
+mod call_rate;
 mod channels;
 mod config;
 mod connection;
@@ -18,6 +19,7 @@ mod generation;
 mod growth;
 mod handle;
 mod hang;
+mod idle;
 mod images;
 mod interception;
 mod late_cut;

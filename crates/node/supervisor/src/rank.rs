@@ -188,7 +188,7 @@ pub(crate) struct RankConnection {
     pub pid: u32,
     pub can_roll_back_in_place: bool,
     pub is_connected: bool,
-    control: Arc<SharedControlBlock>,
+    pub control: Arc<SharedControlBlock>,
     sender: MessageSender,
     /// Closing it kills the process.
     death_pipe: Option<PipeWriter>,

@@ -85,6 +85,12 @@ pub(crate) struct RankSignals {
     pub fatal_signal: Option<i32>,
 }
 
+impl RankSignals {
+    pub fn has_waiting_signal(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+}
+
 /// What an epoch saves of one rank's signals.
 pub(crate) struct SavedSignals {
     rank: Rank,
@@ -415,7 +421,7 @@ impl Worker {
     }
 
     pub(crate) fn send_waiting_signals(&mut self) {
-        if self.ranks.iter().any(|rank| !rank.signals.waiting.is_empty()) {
+        if self.ranks.iter().any(|rank| rank.signals.has_waiting_signal()) {
             self.count_direct_signals();
         }
         let mut has_pending_signal = false;

@@ -11,6 +11,7 @@ use respare_types::ranks::{RankEvent, RankFailureKind};
 use crate::SupervisorConfig;
 use crate::generation::Worker;
 use crate::hang::file_copies::FileCopyMonitor;
+use crate::idle::{WatchedRank, WatchedTimes, read_position};
 use crate::rank::Stage;
 use crate::restore::RestoreProgress;
 
@@ -68,6 +69,8 @@ impl Watchdog {
 pub(crate) struct Activity {
     /// The stage and the next call at the latest tick.
     position: Option<(Stage, u64)>,
+    /// Whether `position` has changed at that tick.
+    has_advanced: bool,
     /// The first `position` at which the rank was seen computing.
     initial_position: Option<(Stage, u64)>,
     /// Samples of the next call, at least one tick apart; the older one first.
@@ -127,7 +130,44 @@ impl Worker {
     }
 
     pub(crate) fn check_ranks(&mut self) {
-        let elapsed = self.get_run_time() - self.watchdog.run_time;
+        self.advance_timers(self.get_run_time() - self.watchdog.run_time);
+    }
+
+    /// Hands the ranks to the control thread if no timer runs, and returns whether it has. Call it after a tick.
+    pub(crate) fn begin_progress_watch(&self) -> bool {
+        let ranks = self.ranks.iter().map(|rank| {
+            let (activity, process) = (&rank.activity, rank.process.as_ref()?);
+            let is_healthy = rank.stage == Stage::Computing
+                && activity.has_advanced
+                && activity.broken_channel.is_none()
+                && !activity.is_kill_postponed
+                && !rank.signals.has_waiting_signal()
+                && process.exit_status.is_none();
+            let control = &process.session.as_ref().filter(|_| is_healthy)?.control;
+            Some(WatchedRank::new(control, rank.uses_images))
+        });
+        let (config, watch) = (&self.context.config, &self.context.progress_watch);
+        self.watchdog.is_job_computing
+            && config.step_timeout.is_none()
+            && !self.is_in_epoch()
+            && self.checkpoints.queued_epoch.is_none()
+            && !self.checkpoints.was_paused
+            && self.kill_deadline.is_none()
+            && ranks
+                .collect::<Option<_>>()
+                .is_some_and(|ranks| watch.begin_watch(ranks, get_tick_interval(config)))
+    }
+
+    /// Replaces the ticks that a `ProgressWatch` has saved.
+    pub(crate) fn record_watched_times(&mut self, times: WatchedTimes) {
+        // The run time must not fall below any result of `get_run_time`.
+        self.watchdog.run_time =
+            self.watchdog.run_time.max(self.get_run_time().saturating_sub(times.progress_time));
+        self.advance_timers(times.progress_time);
+        times.idle_time.into_iter().for_each(|elapsed| self.advance_timers(elapsed));
+    }
+
+    fn advance_timers(&mut self, elapsed: Duration) {
         self.watchdog.run_time += elapsed;
         self.watchdog.last_tick = Instant::now();
         for index in 0..self.ranks.len() {
@@ -158,18 +198,16 @@ impl Worker {
             && self.plan.resume.is_some()
             && !matches!(rank.restore, RestoreProgress::Offered { .. });
         let next_call = rank.get_control().map(|control| control.get_next_call());
-        // With regions, only a checkpoint call ends a step.
-        let progress_count = rank
-            .get_control()
-            .filter(|_| rank.uses_images)
-            .map_or(0, |control| control.get_progress_count());
-        let position = Some((rank.stage, next_call.unwrap_or(0) + progress_count));
+        let count =
+            rank.get_control().map_or(0, |control| read_position(control, rank.uses_images));
+        let position = Some((rank.stage, count));
         let is_in_mpi = rank.get_control().filter(|_| rank.uses_images).is_some_and(|control| {
             control.is_waiting() || control.late_cut.has_polled.load(Relaxed)
         });
         let activity = &mut rank.activity;
         next_call.inspect(|&next_call| activity.sample_call(next_call));
         let is_idle = std::mem::replace(&mut activity.position, position) == position;
+        activity.has_advanced = !is_idle;
         if rank.stage == Stage::Computing {
             activity.initial_position = activity.initial_position.or(position);
         }

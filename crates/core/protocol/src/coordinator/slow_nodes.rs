@@ -27,6 +27,8 @@ const MINIMUM_LOST_COUNT: f64 = 2.0;
 const MINIMUM_STOPPED_PERCENT: f64 = 20.0;
 /// The rounds over which the findings of an intermittent fault add up.
 const WINDOW_ROUND_COUNT: u32 = 12;
+/// In intervals: the longest time without a round, while nothing indicates a slow node.
+const STEADY_INTERVAL_FACTOR: u32 = 50;
 
 struct Finding {
     description: String,
@@ -56,6 +58,10 @@ impl SpeedHistory {
         self.description = finding.map(|finding| finding.description);
     }
 
+    fn has_finding(&self) -> bool {
+        self.consecutive_count > 0 || self.intermittent_rounds != 0
+    }
+
     fn find_lasting_fault(&self) -> Option<&String> {
         let count = self.consecutive_count.max(self.intermittent_rounds.count_ones());
         self.description.as_ref().filter(|_| count >= JobConfig::SLOW_PROBE_COUNT)
@@ -66,6 +72,9 @@ impl SpeedHistory {
 pub(super) struct SpeedMonitor {
     round: u32,
     round_timer: ChangeTimer<u32>,
+    /// The index of the job state at the start of `round`.
+    round_index: u64,
+    is_round_evaluated: bool,
     histories: BTreeMap<Incarnation, SpeedHistory>,
 }
 
@@ -77,7 +86,17 @@ impl Coordinator {
             return None;
         }
         let monitor = &mut self.speed_monitor;
-        if monitor.round_timer.get_elapsed(monitor.round, now) >= interval {
+        let elapsed = monitor.round_timer.get_elapsed(monitor.round, now);
+        // The probes delay the ranks. Each epoch and each new member changes the index, and so gets a round.
+        let is_steady = |monitor: &SpeedMonitor| {
+            let has_steady_ranks =
+                |worker| self.reports.get(&worker).is_some_and(|it| it.report.has_steady_ranks);
+            elapsed < STEADY_INTERVAL_FACTOR * interval
+                && monitor.round_index == state.index
+                && !monitor.histories.values().any(SpeedHistory::has_finding)
+                && state.get_workers().all(has_steady_ranks)
+        };
+        if elapsed >= interval && !(monitor.is_round_evaluated && is_steady(monitor)) {
             // A faulty link can delay a probe beyond its round, so each node's latest one counts.
             let speeds = self.reports.iter().filter_map(|(&incarnation, received)| {
                 let (id, speed) = received.report.speed.as_ref()?;
@@ -89,8 +108,11 @@ impl Coordinator {
             for ((node, id), finding) in probes.into_iter().zip(compare_speeds(&speeds)) {
                 monitor.histories.entry(node).or_default().record_probe(id, finding);
             }
-            monitor.round += 1;
-            self.queries.speed_probe = Some((self.term, monitor.round));
+            monitor.is_round_evaluated = is_steady(monitor);
+            if !monitor.is_round_evaluated {
+                (monitor.round, monitor.round_index) = (monitor.round + 1, state.index);
+                self.queries.speed_probe = Some((self.term, monitor.round));
+            }
         }
         monitor.histories.iter().find_map(|(&incarnation, history)| {
             let reason = history.find_lasting_fault()?;

@@ -6,17 +6,19 @@ use std::time::Duration;
 
 use respare_types::{Incarnation, Peer};
 
+use super::idle_heartbeats::HeartbeatSender;
 use super::lease::LeaseGrantor;
 use super::relay::{RecentRelays, forward_relay};
 use super::replica::Replica;
 use super::{Action, Context, PeriodicTimer};
 use crate::coordinator::{Coordinator, View};
-use crate::message::{Announcement, JoinRequest, MemberMessage, Message, Queries, Relay};
+use crate::message::{Announcement, JoinRequest, MemberMessage, Message, Queries, Relay, Update};
 use crate::{Entry, JobState};
 
 pub(super) struct Leadership {
     pub coordinator: Coordinator,
     pub leases: LeaseGrantor,
+    pub heartbeats: HeartbeatSender,
     /// The members and the outgoing voters as of the last broadcast.
     recipients: BTreeMap<Incarnation, Peer>,
     broadcast_index: u64,
@@ -31,6 +33,7 @@ impl Leadership {
         Self {
             coordinator: Coordinator::new(term),
             leases: LeaseGrantor::new(state, real_now),
+            heartbeats: HeartbeatSender::default(),
             recipients: get_member_peers(state),
             broadcast_index: state.index,
             broadcast_queries: None,
@@ -85,6 +88,21 @@ impl Leadership {
             context.clock.real_now,
         );
         context.send_to_member(replica.state.job, peer, MemberMessage::Update(update));
+    }
+
+    /// Call it after `broadcast_changes`. A node that waits for a take-over keeps its own heartbeats, since
+    /// their answer can be a refusal.
+    pub fn send_heartbeats<S>(&self, context: &mut Context<S>, replica: &Replica) {
+        let (state, own, now) = (&replica.state, context.get_incarnation(), context.clock.real_now);
+        let update =
+            replica.create_update(self.coordinator.term, state.index, self.coordinator.queries);
+        for (&node, member) in &state.members {
+            if node != own && !state.is_incoming(node) {
+                let lease = self.leases.grant_lease(&state.config, node, now);
+                let message = MemberMessage::Heartbeat(Update { lease, ..update.clone() });
+                context.send_to_member(state.job, member.peer, message);
+            }
+        }
     }
 
     /// Sends every member what is new since the last call, and tells fenced members so.

@@ -1,6 +1,7 @@
 //! The state machine of one incarnation of an agent.
 
 mod discovery;
+mod idle_heartbeats;
 mod leadership;
 mod lease;
 mod links;
@@ -67,6 +68,8 @@ pub enum Input<S> {
     MountProbed(Option<crate::MountFault>),
     /// The answer to `Action::CheckMount`.
     MountChecked(Epoch),
+    /// The new value of `Report::has_steady_ranks`.
+    RanksSteady(bool),
     /// The answer to the `Action::MeasureSpeed` with this id.
     SpeedMeasured((u64, u32), Speed),
 }
@@ -172,6 +175,7 @@ struct Context<S> {
     fault: Option<String>,
     lost_ports: Vec<crate::LostPort>,
     mount_fault: Option<crate::MountFault>,
+    has_steady_ranks: bool,
     /// The entries of the seed list that lead to this node.
     own_seeds: SeedSet,
     visit_count: u64,
@@ -233,6 +237,7 @@ impl<S: Clone> Node<S> {
             fault: None,
             lost_ports: Vec::new(),
             mount_fault: None,
+            has_steady_ranks: false,
             visit_count: 0,
         };
         Self { context, stage: Stage::Discovery(Discovery::default()), poll_interval }
@@ -255,6 +260,7 @@ impl<S: Clone> Node<S> {
             }
             Input::PortsLost(ports) => return self.context.lost_ports = ports,
             Input::MountProbed(fault) => return self.context.mount_fault = fault,
+            Input::RanksSteady(is_steady) => return self.context.has_steady_ranks = is_steady,
             input => input,
         };
         // A seed's address can differ from the one that its agent advertises.
@@ -353,6 +359,11 @@ impl<S: Clone> Node<S> {
         coordinator.into_iter().flat_map(|it| it.detector.get_suspects()).copied()
     }
 
+    /// Returns whether the leader's last message was a heartbeat of an idle job, and the next is not overdue.
+    pub fn is_idle(&self) -> bool {
+        self.get_membership().is_some_and(|member| member.is_idle)
+    }
+
     pub fn has_stalled_ranks(&self) -> bool {
         self.get_membership().is_some_and(|member| member.participant.has_stalled_ranks())
     }
@@ -395,6 +406,14 @@ impl PeriodicTimer {
             self.due_at = (self.due_at + interval).max(now + interval / 2);
         }
         is_due
+    }
+
+    /// Like `take_due`, but also counts the intervals that have passed without a poll.
+    fn take_due_count(&mut self, now: Duration, interval: Duration) -> u32 {
+        let count =
+            now.checked_sub(self.due_at).map_or(0, |it| 1 + it.div_duration_f64(interval) as u32);
+        self.due_at += interval * count;
+        count
     }
 
     /// Returns the time until the timer is due, or `interval` if the last poll has not used it.

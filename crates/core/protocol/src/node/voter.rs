@@ -6,6 +6,7 @@ use std::time::Duration;
 use respare_types::event::Event;
 use respare_types::{Incarnation, Peer};
 
+use super::idle_heartbeats::HeartbeatStep;
 use super::leadership::Leadership;
 use super::quorum_contact::QuorumContact;
 use super::replica::Replica;
@@ -20,6 +21,8 @@ use crate::{CheckpointInterval, JobState};
 pub(super) struct Voter {
     pub leadership: Option<Leadership>,
     pub quorum_contact: QuorumContact,
+    /// Whether this follower is not polled for the ticks between two heartbeats of an idle job.
+    pub skips_ticks: bool,
     consensus: Consensus,
     tick_timer: PeriodicTimer,
     decision_timer: PeriodicTimer,
@@ -55,6 +58,7 @@ impl Voter {
         Self {
             leadership: None,
             quorum_contact: QuorumContact::default(),
+            skips_ticks: false,
             consensus,
             tick_timer: PeriodicTimer::default(),
             decision_timer: PeriodicTimer::default(),
@@ -78,6 +82,10 @@ impl Voter {
 
     pub fn receive_message(&mut self, sender: Peer, bytes: &[u8], now: Duration) {
         self.last_sender = Some(sender);
+        // The skipped ticks precede this message, which restarts the election timeout.
+        if self.skips_ticks && self.consensus.get_leader() == Some(sender.incarnation) {
+            self.tick_timer.due_at = self.tick_timer.due_at.max(now);
+        }
         if self.consensus.receive_message(bytes) {
             self.quorum_contact.acknowledged_at.insert(sender.incarnation, now);
         }
@@ -105,9 +113,11 @@ impl Voter {
         }
     }
 
-    pub fn get_poll_interval(&self, state: &JobState, has_leader: bool) -> Duration {
+    pub fn get_poll_interval(&self, state: &JobState, has_leader: bool, now: Duration) -> Duration {
         let interval = self.get_idle_interval(state, has_leader);
-        match self.has_news && self.leadership.is_some() {
+        let Some(leadership) = &self.leadership else { return interval };
+        let interval = interval.min(leadership.heartbeats.get_delay(state, now));
+        match self.has_news {
             true => interval.min(get_decision_spacing(state)),
             false => interval,
         }
@@ -134,6 +144,15 @@ impl Voter {
         previous_leader: Option<(Incarnation, Duration)>,
     ) -> bool {
         self.advance_election(context, &replica.state, prober);
+        let heartbeat_step = self.leadership.as_mut().map_or(HeartbeatStep::Inactive, |it| {
+            it.heartbeats.take_step(&replica.state, &it.coordinator, context.clock.now)
+        });
+        if heartbeat_step != HeartbeatStep::Inactive {
+            self.consensus.discard_heartbeats();
+        }
+        if matches!(heartbeat_step, HeartbeatStep::Send | HeartbeatStep::Resume) {
+            self.consensus.send_heartbeats();
+        }
         let output = self.consensus.take_output(context.clock.real_now);
         for (index, entry) in output.entries {
             replica.apply_entry(index, Arc::new(entry));
@@ -181,6 +200,9 @@ impl Voter {
         }
         if let Some(leadership) = &mut self.leadership {
             leadership.broadcast_changes(context, replica);
+            if heartbeat_step == HeartbeatStep::Send {
+                leadership.send_heartbeats(context, replica);
+            }
         }
         was_elected
     }
@@ -190,9 +212,11 @@ impl Voter {
         let (own, now) = (context.get_incarnation(), context.clock.now);
         let is_gone = |node| prober.is_gone(node) || state.get_fence(node).is_some();
         let position = state.voters.range(..own).filter(|&&voter| !is_gone(voter)).count();
-        if self.tick_timer.take_due(now, state.config.get_tick_interval()) {
-            self.consensus.tick_clock(position);
-        }
+        let tick_count = match self.skips_ticks {
+            true => self.tick_timer.take_due_count(now, state.config.get_tick_interval()),
+            false => self.tick_timer.take_due(now, state.config.get_tick_interval()).into(),
+        };
+        (0..tick_count).for_each(|_| self.consensus.tick_clock(position));
         let stagger = get_campaign_stagger(state);
         match self.consensus.get_leader() {
             Some(leader) if is_gone(leader) && leader != own => {

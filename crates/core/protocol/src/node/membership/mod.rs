@@ -52,6 +52,10 @@ pub(super) struct Membership<S> {
     sent_report: (u64, Report),
     report_sequence: u64,
     heartbeat_timer: PeriodicTimer,
+    /// See `Node::is_idle`.
+    pub(super) is_idle: bool,
+    /// Whether a heartbeat of the leader has yet to be answered.
+    is_report_requested: bool,
     ended_at: Option<Duration>,
 }
 
@@ -80,6 +84,8 @@ impl<S: Clone> Membership<S> {
             sent_report: Default::default(),
             report_sequence: 0,
             heartbeat_timer: PeriodicTimer::default(),
+            is_idle: false,
+            is_report_requested: false,
             ended_at: None,
         }
     }
@@ -140,7 +146,10 @@ impl<S: Clone> Membership<S> {
                     coordinator.detector.record_running(suspect, now);
                 }
             }
-            Input::AddressFailed { .. } | Input::PortsLost(_) | Input::MountProbed(_) => {}
+            Input::AddressFailed { .. }
+            | Input::PortsLost(_)
+            | Input::MountProbed(_)
+            | Input::RanksSteady(_) => {}
             Input::OutputClaimed(result) => self.handle_claim(context, result),
             Input::Rank(event) => {
                 self.participant.handle_rank_event(context, &self.replica.state, event)
@@ -295,8 +304,17 @@ impl<S: Clone> Membership<S> {
                 }
             }
             MemberMessage::Update(update) => {
-                self.lease.add_grant(&context.config.job, update.lease, context.clock.real_now);
-                self.handle_update(sender, update, now)
+                self.is_idle = false;
+                self.handle_update(context, sender, update)
+            }
+            MemberMessage::Heartbeat(update) => {
+                if self.leader == Some(Leader { term: update.term, peer: sender }) {
+                    (self.is_idle, self.is_report_requested) = (true, true);
+                    // This node's own heartbeat is needed only if the leader's next one is late.
+                    let interval = self.replica.state.config.get_heartbeat_interval();
+                    self.heartbeat_timer.due_at = now + interval * 5 / 4;
+                }
+                self.handle_update(context, sender, update)
             }
             MemberMessage::Ping | MemberMessage::LargePing(_) => {
                 // The voters may leave before they have elected a leader that would tell the sender.
@@ -351,12 +369,13 @@ impl<S: Clone> Membership<S> {
     }
 
     /// Applies the entries of any leader, since they are committed, and follows only the newest.
-    fn handle_update(&mut self, sender: Peer, update: Update, now: Duration) {
+    fn handle_update(&mut self, context: &Context<S>, sender: Peer, update: Update) {
+        self.lease.add_grant(&context.config.job, update.lease, context.clock.real_now);
         let leader = Leader { term: update.term, peer: sender };
         self.follow_leader(leader);
         update.state.into_iter().for_each(|state| self.replica.install_state(state));
         if self.leader == Some(leader) {
-            (self.leader_heard_at, self.queries) = (now, update.queries);
+            (self.leader_heard_at, self.queries) = (context.clock.now, update.queries);
             if update.first_index > self.replica.state.index + 1 {
                 self.heartbeat_timer = PeriodicTimer::default();
             }
@@ -405,9 +424,15 @@ impl<S: Clone> Membership<S> {
         for (peer, ping) in self.prober.take_due_pings(now) {
             context.send_to_member(state.job, peer, ping);
         }
-        match &self.voter {
-            Some(voter) => voter.get_poll_interval(&state, has_leader),
-            None => self.heartbeat_timer.get_delay(now, state.config.get_heartbeat_interval()),
+        let heartbeat_delay =
+            self.heartbeat_timer.get_delay(now, state.config.get_heartbeat_interval());
+        self.is_idle &= has_leader;
+        let Some(voter) = &mut self.voter else { return heartbeat_delay };
+        voter.skips_ticks = self.is_idle && voter.leadership.is_none();
+        if voter.skips_ticks {
+            heartbeat_delay
+        } else {
+            voter.get_poll_interval(&state, has_leader, now)
         }
     }
 

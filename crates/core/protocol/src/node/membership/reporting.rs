@@ -88,6 +88,7 @@ impl<S: Clone> Membership<S> {
                 _ => None,
             }),
             speed: self.services.speed.clone(),
+            has_steady_ranks: context.has_steady_ranks,
             memory_budget_bytes: context.config.memory_budget_bytes,
             stop_signal: context.config.stop_signal,
             spare_timeout: context.config.spare_timeout,
@@ -103,10 +104,12 @@ impl<S: Clone> Membership<S> {
         let Some(leader) = self.leader else { return };
         let is_heartbeat =
             self.heartbeat_timer.take_due(now, state.config.get_heartbeat_interval());
+        self.is_idle &= !is_heartbeat;
+        let is_requested = std::mem::take(&mut self.is_report_requested);
         // A missing shard counts only if the report is as new as the slot.
         let is_outdated =
             self.sent_report.0 != state.index && !report.missing_shard_indexes.is_empty();
-        if !is_heartbeat && !is_outdated && report == self.sent_report.1 {
+        if !is_heartbeat && !is_requested && !is_outdated && report == self.sent_report.1 {
             return;
         }
         self.report_sequence += 1;
