@@ -6,7 +6,8 @@ use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::path::Path;
-use std::time::Duration;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use procfs::net::TcpState;
@@ -18,10 +19,11 @@ use respare_types::Peer;
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::ports::get_subnet;
 use crate::speed_probe::{EXCHANGE_BYTES, serve_exchange, time_exchange};
+use crate::timers::{Alarm, Backoff, find_job_period};
 
 /// Bursts wake the agent less often than single datagrams, and each wakeup delays a rank.
 const BURST_COUNT: u32 = 16;
@@ -66,9 +68,25 @@ fn list_connected_addresses() -> procfs::ProcResult<BTreeSet<IpAddr>> {
     Ok(sockets.map(|socket| socket.local_address.ip().to_canonical()).collect())
 }
 
+/// Like `list_connected_addresses`, for which the kernel needs about 30 ms, with a result that can be older.
+fn list_recent_addresses() -> procfs::ProcResult<BTreeSet<IpAddr>> {
+    static CACHE: Mutex<Option<(Backoff, BTreeSet<IpAddr>)>> = Mutex::new(None);
+    let (mut cache, now) = (CACHE.lock().expect("no holder panics"), Instant::now());
+    // The backoff begins with the ranks' first connection.
+    cache.take_if(|(_, addresses)| addresses.is_empty());
+    let (backoff, addresses) = cache.get_or_insert((Backoff::new(now), BTreeSet::new()));
+    if backoff.take_due(now) {
+        *addresses = list_connected_addresses()?;
+    }
+    Ok(addresses.clone())
+}
+
 /// A network that the job does not use is no reason to give up a node.
-fn list_used_networks(agent_ip: IpAddr) -> io::Result<Vec<Network>> {
-    let connected_addresses = list_connected_addresses().map_err(io::Error::other)?;
+fn list_used_networks(
+    agent_ip: IpAddr,
+    list_addresses: fn() -> procfs::ProcResult<BTreeSet<IpAddr>>,
+) -> io::Result<Vec<Network>> {
+    let connected_addresses = list_addresses().map_err(io::Error::other)?;
     let has_rdma = |name| Path::new(&format!("/sys/class/net/{name}/device/infiniband")).exists();
     let interfaces = if_addrs::get_if_addrs()?.into_iter().filter(|it| !it.is_loopback());
     let interfaces = interfaces.filter(|interface| {
@@ -86,7 +104,10 @@ fn list_used_networks(agent_ip: IpAddr) -> io::Result<Vec<Network>> {
 /// Returns the names of the interfaces on which the ranks have connections, or can use RDMA.
 pub(crate) async fn list_used_ports(agent_ip: IpAddr) -> io::Result<Vec<String>> {
     let list_names = move || -> io::Result<BTreeSet<String>> {
-        Ok(list_used_networks(agent_ip)?.into_iter().map(|it| it.interface_name).collect())
+        Ok(list_used_networks(agent_ip, list_connected_addresses)?
+            .into_iter()
+            .map(|it| it.interface_name)
+            .collect())
     };
     // One listing can take a connection of `loss_probe` that opens meanwhile for that of a rank.
     spawn_blocking(move || Ok(Vec::from_iter(&list_names()? & &list_names()?))).await?
@@ -102,7 +123,8 @@ pub(crate) async fn measure_networks(
     if agent_ip.is_loopback() || probe.peers.iter().all(|peer| peer.address.ip() == agent_ip) {
         return Ok(Vec::new());
     }
-    let networks = spawn_blocking(move || list_used_networks(agent_ip)).await??;
+    let networks =
+        spawn_blocking(move || list_used_networks(agent_ip, list_recent_addresses)).await??;
     let peers = probe.peers.iter().zip(1..).filter(|_| !networks.is_empty());
     let measurements = peers.map(|(&peer, number)| {
         // One exchange runs at a time. The first is that on the network of the agents.
@@ -183,9 +205,12 @@ async fn exchange_datagrams(
             *count += datagrams.filter(|(_, source)| source == peer_address).count() as u32;
         }
     };
-    let (started_at, spacing) = (Instant::now(), duration / (BURST_COUNT + 1));
+    let (alarm, spacing) = (Alarm::new()?, duration / (BURST_COUNT + 1));
+    // All probes of all nodes send at the same times.
+    let (_, started_at) = find_job_period(spacing);
     for burst_number in 1..=BURST_COUNT {
-        sleep_until(started_at + spacing * burst_number).await;
+        let time = started_at + spacing * burst_number;
+        alarm.wait_for_delay(time.saturating_duration_since(Instant::now())).await?;
         for (socket, peer_address) in links.iter().flatten() {
             // An interface that is down gives an error, which is a loss.
             (0..BURST_SIZE).for_each(|_| _ = socket.send_to(&[0], peer_address));

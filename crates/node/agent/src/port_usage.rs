@@ -2,8 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::time::Instant;
 
 use respare_types::{Epoch, Generation};
+
+use crate::timers::Backoff;
 
 #[derive(Default)]
 pub(crate) struct PortUsage {
@@ -13,19 +16,24 @@ pub(crate) struct PortUsage {
     sampled_position: Option<(Generation, Epoch)>,
     /// Whether the ranks have still computed after a sample, which therefore shows their connections.
     has_complete_sample: bool,
+    /// Of the current generation. A sample takes about 60 ms of CPU time.
+    backoff: Option<Backoff>,
 }
 
 impl PortUsage {
-    /// Takes one sample per saved epoch. `position` is `None` unless the ranks compute.
+    /// Takes at most one sample per saved epoch. `position` is `None` unless the ranks compute.
     pub async fn observe_ranks(
         &mut self,
         position: Option<(Generation, Epoch)>,
+        now: Instant,
         list_used_ports: impl Future<Output = io::Result<Vec<String>>>,
     ) {
         let previous = std::mem::replace(&mut self.sampled_position, position);
         let Some((generation, _)) = position else { return };
-        self.has_complete_sample |= previous.is_some_and(|(sampled, _)| sampled == generation);
-        if previous != position {
+        let is_same_generation = previous.is_some_and(|(sampled, _)| sampled == generation);
+        self.has_complete_sample |= is_same_generation;
+        self.backoff.take_if(|_| !is_same_generation);
+        if previous != position && self.backoff.get_or_insert(Backoff::new(now)).take_due(now) {
             match list_used_ports.await {
                 Ok(ports) => self.used_ports.extend(ports),
                 Err(_) => self.sampled_position = None,
@@ -45,7 +53,7 @@ mod tests {
 
     #[tokio::test]
     async fn port_is_unused_only_if_the_ranks_compute_after_a_sample_without_it() {
-        let mut usage = PortUsage::default();
+        let (mut usage, now) = (PortUsage::default(), Instant::now());
         for (generation, epoch, ports, expected) in [
             (0, 1, &["eth0"][..], true),
             (1, 1, &[], true),
@@ -55,7 +63,7 @@ mod tests {
         ] {
             let ports = Vec::from_iter(ports.iter().map(|&name| name.to_owned()));
             let position = Some((Generation(generation), Epoch(epoch)));
-            usage.observe_ranks(position, async { Ok(ports) }).await;
+            usage.observe_ranks(position, now, async { Ok(ports) }).await;
             assert_eq!(usage.may_use_port("eth1"), expected, "{position:?}");
             assert!(usage.may_use_port("eth0"));
         }

@@ -132,7 +132,7 @@ pub(crate) async fn probe_ports(
         if !PROVEN_PORTS.lock().expect("no holder panics").is_empty() {
             let position = plan.as_ref().and_then(|plan| plan.computing_position);
             let used_ports = list_used_ports(dialer.get_local_peer().address.ip());
-            usage.observe_ranks(position, used_ports).await;
+            usage.observe_ranks(position, Instant::now().into(), used_ports).await;
         }
         let stall = plan.as_ref().and_then(|plan| plan.stall);
         let is_stall_repeated =

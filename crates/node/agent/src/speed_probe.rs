@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 use procfs::FromRead;
 use procfs::process::{Process, Schedstat};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use respare_net::{Dialer, Service};
 use respare_protocol::{Speed, SpeedProbe};
 use respare_types::{Peer, Rank};
@@ -17,6 +19,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::link_probe::measure_networks;
+use crate::timers::find_job_period;
 
 /// The bytes of an exchange in each direction.
 pub(crate) const EXCHANGE_BYTES: u64 = 4 << 20;
@@ -24,6 +27,8 @@ pub(crate) const EXCHANGE_BYTES: u64 = 4 << 20;
 const ITERATION_COUNT: u64 = 100_000;
 const COMPUTATION_COUNT: usize = 16;
 const STOP_SAMPLE_COUNT: u32 = 32;
+/// In `SpeedProbe::timeout`s, of which a round has 4.
+const MAX_SAMPLE_AGE_FACTOR: u32 = 8;
 const MAX_TIMER_SLACK: Duration = Duration::from_millis(5);
 
 /// The times for which a rank's process had run, and had waited for a CPU, at `time`.
@@ -54,12 +59,20 @@ impl SpeedProber {
             let sampling_time = 2 * probe.timeout;
             let measure = move || {
                 let compute_time = measure_computation();
-                let speeds = sample_ranks(&pids, &mut samples.lock().expect("no holder panics"));
+                let sample = || sample_ranks(&pids, &mut samples.lock().expect("no holder panics"));
+                let mut speeds = sample();
                 // Ranks that spin while they wait for messages are all equally busy, so waiting counts twice.
                 let get_load = |(_, speed): &&(u32, Speed)| speed.run_time + speed.wait_time * 2;
                 let idlest_pid = speeds.iter().min_by_key(get_load).map(|&(pid, _)| pid);
-                let busiest = speeds.iter().max_by_key(get_load).map(|(_, speed)| speed.clone());
                 let stopped_percent = measure_stops(idlest_pid, sampling_time);
+                // The time of omitted rounds would hide a contention that has just begun.
+                if speeds
+                    .iter()
+                    .any(|(_, speed)| speed.elapsed_time > MAX_SAMPLE_AGE_FACTOR * probe.timeout)
+                {
+                    speeds = sample();
+                }
+                let busiest = speeds.iter().max_by_key(get_load).map(|(_, speed)| speed.clone());
                 Speed { compute_time, stopped_percent, ..busiest.unwrap_or_default() }
             };
             let (sender, receiver) = tokio::sync::oneshot::channel();
@@ -101,10 +114,13 @@ fn measure_wait_since(initial_wait_time: Option<Duration>) -> Option<Duration> {
 /// or the whole host. The latter delays a timer by more than its thread has waited for a CPU.
 fn measure_stops(pid: Option<u32>, duration: Duration) -> u32 {
     let rank = pid.and_then(|pid| Process::new(pid as i32).ok());
-    let (started_at, spacing) = (Instant::now(), duration / STOP_SAMPLE_COUNT);
+    let spacing = duration / STOP_SAMPLE_COUNT;
+    let (first_period_index, started_at) = find_job_period(spacing);
     let (mut stopped_count, mut stopped_until) = (0, started_at);
     for index in 0..STOP_SAMPLE_COUNT {
-        let instant = started_at + spacing * index + spacing.mul_f64(rand::random());
+        // All nodes draw the same instants, so that a coupled program is delayed once by each.
+        let fraction = StdRng::seed_from_u64(first_period_index + u64::from(index)).random();
+        let instant = started_at + spacing * index + spacing.mul_f64(fraction);
         let initial_wait_time = read_wait_time();
         if let Some(delay) = instant.checked_duration_since(Instant::now()) {
             std::thread::sleep(delay);

@@ -15,6 +15,9 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::oneshot;
 
+use crate::signal_clock::read_job_time;
+
+const MAX_BACKOFF_DELAY: Duration = Duration::from_secs(3600);
 /// Shorter delays would make the event loop spin.
 const MIN_ALARM_DELAY: Duration = Duration::from_millis(1);
 
@@ -74,7 +77,38 @@ impl Timers {
     }
 }
 
-/// The event loop's timeout. One of tokio wakes the thread early, whenever it moves to a finer level of its wheel.
+/// Spaces out the samples of something that changes mostly at its start.
+pub(crate) struct Backoff {
+    started_at: Instant,
+    due_at: Instant,
+}
+
+impl Backoff {
+    pub fn new(now: Instant) -> Self {
+        Self { started_at: now, due_at: now }
+    }
+
+    /// Returns whether a sample is due. The next one is then due after half of the age.
+    pub fn take_due(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.due_at;
+        if is_due {
+            self.due_at = now + ((now - self.started_at) / 2).min(MAX_BACKOFF_DELAY);
+        }
+        is_due
+    }
+}
+
+/// Divides the job's time into periods of `spacing`, which are the same on all nodes. Returns the index of the
+/// current one, and its start.
+pub(crate) fn find_job_period(spacing: Duration) -> (u64, Instant) {
+    let (job_time, spacing) = (read_job_time().as_nanos(), spacing.as_nanos().max(1));
+    (
+        (job_time / spacing) as u64,
+        Instant::now() - Duration::from_nanos((job_time % spacing) as u64),
+    )
+}
+
+/// A timeout that wakes its thread once. One of tokio wakes the thread early, whenever it moves to a finer level of its wheel.
 pub(crate) struct Alarm(AsyncFd<OwnedFd>);
 
 impl Alarm {
@@ -107,6 +141,15 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn backoff_takes_few_samples() {
+        let start = Instant::now();
+        let mut backoff = Backoff::new(start);
+        let seconds =
+            (0..100).filter(|&seconds| backoff.take_due(start + Duration::from_secs(seconds)));
+        assert_eq!(Vec::from_iter(seconds), [0, 1, 2, 3, 5, 8, 12, 18, 27, 41, 62, 93]);
+    }
 
     #[test]
     fn timer_expires_at_the_nearest_wakeup() {

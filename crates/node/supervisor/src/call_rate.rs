@@ -104,7 +104,7 @@ mod tests {
 
     #[test]
     fn gradual_slowdown_of_one_rank_counts_until_the_new_rate_has_lasted() {
-        let results = sample_windows(&[&[100, 95, 90, 85][..], &[80; 13]].concat());
+        let results = sample_windows(&[&[100, 95, 90, 86][..], &[80; 13]].concat());
         assert_eq!(results, [&[true; 4][..], &[false; 12], &[true]].concat());
     }
 

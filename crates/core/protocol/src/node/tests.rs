@@ -4,6 +4,7 @@ mod admission;
 mod deposed_leader;
 mod group;
 mod heartbeats;
+mod idle_job;
 mod live_faults;
 mod network_outage;
 mod parity_transfer;
