@@ -103,6 +103,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 
 ## Output: staging
 
+- [The output benchmark](output-benchmark.md)
 - [Staging and publishing files](output-staging.md)
 - [Finding the written blocks](write-log.md)
 - [Writes that a restore falsified](write-guards.md)
