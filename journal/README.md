@@ -139,6 +139,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 ## Launching, signals and ending
 
 - [Launching under Slurm](slurm-launch.md)
+- [PBS and host files](pbs-and-host-files.md)
 - [Moving a job to the next allocation](take-over.md)
 - [The end of a launch](launch-end-design.md)
 - [Who records the end of a job](job-ending.md)

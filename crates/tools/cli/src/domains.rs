@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use respare_slurm::host_list::contains_host;
+use respare_scheduler::host_list::contains_host;
 
 const SEPARATORS: [char; 6] = [',', ';', ':', '=', '|', '\t'];
 

@@ -19,6 +19,7 @@ mod options;
 mod plan;
 mod program;
 mod rank_environment;
+mod remote;
 mod report;
 mod resident_code;
 mod run;
@@ -50,7 +51,7 @@ use tracing_subscriber::fmt::writer::BoxMakeWriter;
 enum Command {
     /// Run the ocean model, kill nodes, and compare its output with an unprotected run.
     Demo(demo::DemoArguments),
-    /// Run the job: on the nodes of a Slurm allocation, or else as a whole cluster on this host.
+    /// Run the job: on the hosts of a Slurm job, a PBS job or a host file, or else as a whole cluster on this host.
     Run(run::RunArguments),
     /// Run one node of a multi-host job. Use the same command on every host.
     Agent(agent::AgentArguments),
@@ -106,6 +107,8 @@ enum InternalCommand {
     ReleaseAllocation(agent::ReleaseArguments),
     #[command(name = respare_slurm::TASK_SUBCOMMAND)]
     SlurmTask(slurm_task::TaskArguments),
+    #[command(name = remote::TASK_SUBCOMMAND)]
+    RemoteTask(remote::TaskArguments),
     #[command(name = respare_process_manager::LAUNCHER_PROXY_SUBCOMMAND)]
     MpiProxy {
         namespace: String,
@@ -236,6 +239,7 @@ fn run_internal_command(command: InternalCommand) -> anyhow::Result<ExitCode> {
         PmixServer => respare_process_manager::run_pmix_server(),
         ReleaseAllocation(arguments) => Ok(agent::release_allocation(arguments)),
         SlurmTask(arguments) => slurm_task::execute_agent(arguments),
+        RemoteTask(arguments) => remote::execute_agent(&arguments),
         MpiProxy { namespace, launcher_directory, worker_rank_counts } => {
             respare_process_manager::run_launcher_proxy(
                 &namespace,

@@ -1,6 +1,6 @@
 //! Resolves addresses and chooses the one on which an agent listens.
 
-use std::net::{IpAddr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
 
 use anyhow::Context;
 
@@ -38,6 +38,14 @@ impl ListenOptions {
         }
         Ok((listener, address))
     }
+}
+
+/// Listens on a free port of every interface, as `srun` does.
+pub fn bind_all_interfaces() -> std::io::Result<TcpListener> {
+    respare_net::bind_listener((Ipv6Addr::UNSPECIFIED, 0).into())
+        .ok()
+        .filter(|listener| rustix::net::sockopt::ipv6_v6only(listener) == Ok(false))
+        .map_or_else(|| respare_net::bind_listener((Ipv4Addr::UNSPECIFIED, 0).into()), Ok)
 }
 
 fn find_interface_address(name: &str) -> anyhow::Result<IpAddr> {

@@ -11,7 +11,7 @@ use std::process::{Child, Command, Stdio};
 
 use anyhow::ensure;
 use procfs::process::{LimitValue, Process};
-use respare_types::Layout;
+use respare_scheduler::NodePool;
 
 use crate::SiteConfig;
 use crate::command::{find_field, run_slurm_command};
@@ -98,10 +98,6 @@ pub(crate) fn read_smallest_cpu_count() -> u32 {
     parse_smallest_count(&std::env::var("SLURM_JOB_CPUS_PER_NODE").unwrap_or_default()).unwrap_or(1)
 }
 
-fn count_required_nodes(layout: &Layout, spare_count: u32) -> u32 {
-    layout.get_member_count() + layout.get_extra_voter_count().max(spare_count)
-}
-
 impl Allocation {
     /// Returns `None` unless this process runs in the script or the shell of a job that has asked for
     /// at least `min_node_count` nodes.
@@ -162,6 +158,17 @@ impl Allocation {
         self.nodes.len() as u32
     }
 
+    pub fn get_node_pool(&self) -> NodePool {
+        NodePool {
+            node_count: self.get_node_count(),
+            initial_node_count: self.initial_node_count,
+            tasks_per_node: self.tasks_per_node,
+            max_ranks_per_node: self.max_ranks_per_node,
+            source: "the allocation",
+            format_request: |node_count| format!("ask for --nodes={node_count}"),
+        }
+    }
+
     /// Leaves out the nodes on which no task starts, and returns their names. Slurm lists a crashed
     /// node until `SlurmdTimeout` has passed, and ends a step that it cannot launch on every node.
     pub fn exclude_failed_nodes(&mut self) -> io::Result<Vec<String>> {
@@ -213,34 +220,6 @@ impl Allocation {
         let node_count = self.nodes.len();
         let sockets = Vec::from_iter((0..limit).flat_map(reserve_step).take(node_count));
         Ok((sockets.len() == node_count || node_count == 1).then_some(sockets))
-    }
-
-    /// Returns the job's `--ntasks-per-node`, or else the fewest ranks per node that leave nodes for
-    /// the parity and the spares. If the CPUs do not suffice for that, the job has fewer spares.
-    ///
-    /// Lost nodes only reduce the spares, because the layout decides the order of MPI's reductions.
-    pub fn choose_ranks_per_node(&self, create_layout: impl Fn(u32) -> Layout) -> u32 {
-        let layout = create_layout(1);
-        let fits = |&ranks_per_node: &u32| {
-            count_required_nodes(&create_layout(ranks_per_node), layout.spare_count)
-                <= self.initial_node_count
-        };
-        let limit = self.max_ranks_per_node;
-        self.tasks_per_node.or((1..limit).find(fits)).unwrap_or(limit).min(layout.rank_count)
-    }
-
-    pub fn check_layout(&self, layout: &Layout) -> anyhow::Result<()> {
-        let required_count = count_required_nodes(layout, 0);
-        ensure!(
-            required_count <= self.get_node_count(),
-            "the allocation has {} nodes, and {} ranks at {} per node need {required_count} with their \
-             parity nodes, before any spare; ask for --nodes={}, or raise --ranks-per-node",
-            self.get_node_count(),
-            layout.rank_count,
-            layout.ranks_per_node,
-            count_required_nodes(layout, layout.spare_count),
-        );
-        Ok(())
     }
 
     /// Returns the `srun` commands that run this executable with `agent_arguments` once on every
@@ -401,33 +380,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn ranks_leave_nodes_for_parity_and_spares() {
-        let layout = Layout {
-            rank_count: 128,
-            ranks_per_node: 1,
-            rank_groups: Default::default(),
-            stripe_width: 64,
-            parity_count: 2,
-            spare_count: 2,
-        };
-        let choose = |node_count, tasks_per_node, cpu_counts| {
-            let max_ranks_per_node = parse_smallest_count(cpu_counts).unwrap();
-            let allocation = Allocation {
-                nodes: vec![AllocatedNode::default(); node_count as usize],
-                warnings: Vec::new(),
-                initial_node_count: node_count,
-                tasks_per_node,
-                max_ranks_per_node,
-                used_step_count: 0,
-            };
-            let ranks_per_node = allocation
-                .choose_ranks_per_node(|ranks_per_node| Layout { ranks_per_node, ..layout });
-            (ranks_per_node, allocation.check_layout(&Layout { ranks_per_node, ..layout }).is_ok())
-        };
-        assert_eq!(choose(8, None, "64(x8)"), (32, true));
-        assert_eq!(choose(12, None, "64(x12)"), (16, true));
-        assert_eq!(choose(12, Some(32), "64(x12)"), (32, true));
-        assert_eq!(choose(6, None, "64(x2),32(x4)"), (32, true));
-        assert_eq!(choose(4, None, "32(x4)"), (32, false));
+    fn smallest_node_limits_the_cpus() {
+        assert_eq!(parse_smallest_count("64(x8)"), Some(64));
+        assert_eq!(parse_smallest_count("64(x2),32(x4)"), Some(32));
     }
 }

@@ -9,7 +9,6 @@ mod components;
 pub mod departures;
 pub mod failure_options;
 mod gpus;
-pub mod host_list;
 pub mod launcher;
 pub mod lifetime;
 pub mod orphans;

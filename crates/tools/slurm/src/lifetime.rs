@@ -46,7 +46,7 @@ pub struct TimeLimitWatcher {
 impl TimeLimitWatcher {
     /// Runs until the job has accepted the request, or for as long as a spare could still replace this node.
     pub fn watch_time_limit(self) -> anyhow::Result<()> {
-        wait_for_margin(self.slurm_job_id, self.margin);
+        wait_for_margin(|| query_remaining_time(self.slurm_job_id), self.margin);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let mut request = AdminRequest::Status;
         loop {
@@ -112,18 +112,21 @@ pub(crate) fn compute_default_margin(time_limit: Duration) -> Duration {
     (time_limit / 10).min(MAX_DEFAULT_MARGIN)
 }
 
-/// Returns `margin` before the time limit.
+/// Returns `margin` before the time limit. `query_times` is like [`query_remaining_time`].
 /// Queries the end time again after each wait, because a suspension moves it.
-pub fn wait_for_margin(slurm_job_id: u32, mut margin: Option<Duration>) {
+pub fn wait_for_margin(
+    query_times: impl Fn() -> anyhow::Result<Option<(Duration, Duration)>>,
+    mut margin: Option<Duration>,
+) {
     loop {
-        let delay = match query_remaining_time(slurm_job_id) {
+        let delay = match query_times() {
             Ok(Some((remaining, limit))) => {
                 let margin = margin.get_or_insert(compute_default_margin(limit));
                 remaining.saturating_sub(*margin)
             }
             Ok(None) => MAX_QUERY_INTERVAL,
             Err(error) => {
-                tracing::warn!("cannot read the Slurm job's time limit: {error:#}");
+                tracing::warn!("cannot read the batch job's time limit: {error:#}");
                 QUERY_RETRY_DELAY
             }
         };

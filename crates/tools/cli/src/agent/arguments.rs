@@ -4,14 +4,17 @@ use crate::binding::Binding;
 use crate::domains::DomainOptions;
 use crate::network::ListenOptions;
 use crate::options::JobOptions;
+use crate::remote::Placement;
+use crate::run::HostOptions;
 use crate::values::parse_duration_or_zero;
 use std::path::PathBuf;
 use std::time::Duration;
 
 #[derive(clap::Args)]
 pub struct AgentArguments {
-    /// The addresses of some agents of the job; the same list on every host. Not needed under srun.
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', requires = "secret_file")]
+    /// The addresses of some agents of the job; the same list on every host, which can have ranges
+    /// such as `node[01-08]:7000`. Not needed under srun.
+    #[arg(long, value_name = "HOST:PORT,...", requires = "secret_file")]
     pub seeds: Vec<String>,
     /// Join the job that runs in --output-directory, or else in the current directory, as a spare,
     /// with the addresses and the secret that it recorded there.
@@ -26,15 +29,20 @@ pub struct AgentArguments {
     /// The launch with which this agent takes the job over.
     #[arg(long, hide = true, requires_all = ["join", "launcher_port"])]
     pub launch: Option<u64>,
+    /// What the `respare run` that has started this agent through a remote-start command tells it.
+    #[arg(long, hide = true, requires = "launcher_port", value_parser = Placement::parse_json)]
+    pub placement: Option<Placement>,
     #[command(flatten)]
     pub node: NodeOptions,
     #[command(flatten)]
     pub job: JobOptions,
 }
 
-/// The options of an agent that has a host to itself. `respare run` passes them on under Slurm.
+/// The options of an agent that has a host to itself. `respare run` passes them on to such agents.
 #[derive(clap::Args)]
 pub struct NodeOptions {
+    #[command(flatten)]
+    pub hosts: HostOptions,
     #[command(flatten)]
     pub listen: ListenOptions,
     #[command(flatten)]
@@ -42,7 +50,7 @@ pub struct NodeOptions {
     /// How ranks are bound to CPUs.
     #[arg(long, value_name = "MODE", default_value = "auto", ignore_case = true)]
     pub bind: Binding,
-    /// Under Slurm, ask the program to stop this long before the time limit; `0s` never does
+    /// In a batch job, ask the program to stop this long before the time limit; `0s` never does
     /// [default: a tenth of the time limit, at most 30 minutes].
     #[arg(long, value_name = "D", value_parser = parse_duration_or_zero)]
     pub stop_margin: Option<Duration>,

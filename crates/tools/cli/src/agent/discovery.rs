@@ -1,10 +1,11 @@
-//! Finds the job: through seeds, through the output directory, or among the agents of a Slurm step.
+//! Finds the job: through seeds, through the output directory, or among the agents that start together.
 
 use super::arguments::AgentArguments;
 use super::network_choice::NetworkChooser;
 use crate::job_directory::may_have_live_job;
 use crate::monitor::JobLocation;
 use crate::network::{find_own_address, find_slurm_ip, resolve_address};
+use crate::remote::Placement;
 use crate::secret::read_secret;
 use crate::spares::has_requesting_job_ended;
 use anyhow::{Context, ensure};
@@ -14,11 +15,12 @@ use respare_agent::earlier_job::is_earlier_job_running;
 use respare_net::Secret;
 use respare_protocol::state::Phase;
 use respare_publisher::{OutputError, check_output_directory};
+use respare_scheduler::host_list::expand_host_list;
 use respare_slurm::failure_options::find_missing_options;
 use respare_slurm::rendezvous::Rendezvous;
 use respare_slurm::{SlurmStep, lifetime, read_srun_ip};
 use respare_types::JobId;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -30,8 +32,8 @@ pub struct Endpoint {
     pub seeds: Vec<SocketAddr>,
     pub listener: TcpListener,
     pub address: SocketAddr,
-    /// The step whose agents start the job, if they found each other through the output directory.
-    pub bootstrap_step: Option<SlurmStep>,
+    /// The number of agents that start the job, if they found each other through the output directory.
+    pub founder_count: Option<u32>,
     /// The address of the job's `respare run`, if it has one.
     pub launcher: Option<SocketAddr>,
 }
@@ -49,6 +51,15 @@ pub fn check_failure_options(step: &SlurmStep) -> Option<String> {
 }
 
 impl AgentArguments {
+    /// Makes `seeds` a list of single addresses.
+    pub fn expand_seeds(&mut self) -> anyhow::Result<()> {
+        if !self.seeds.is_empty() {
+            self.seeds = expand_host_list(&self.seeds.join(",")).context("cannot use --seeds")?;
+            ensure!(!self.seeds.is_empty(), "--seeds is empty; give at least one HOST:PORT");
+        }
+        Ok(())
+    }
+
     /// Without `--output-directory`, chooses the job directory that all agents of the job choose.
     pub fn choose_output_directory(&mut self, step: Option<&SlurmStep>) -> anyhow::Result<()> {
         if self.join && self.job.requested_output_directory.is_none() {
@@ -57,7 +68,7 @@ impl AgentArguments {
         let job_name = match step.filter(|_| self.seeds.is_empty()) {
             Some(step) => format!("slurm-{}", step.format_id()),
             None => {
-                let mut seeds = Vec::from_iter(self.seeds.iter().map(|seed| seed.trim()));
+                let mut seeds = Vec::from_iter(self.seeds.iter().map(String::as_str));
                 seeds.sort_unstable();
                 format!("seeds-{}", &blake3::hash(seeds.join(",").as_bytes()).to_hex()[..16])
             }
@@ -98,7 +109,7 @@ impl AgentArguments {
                 seeds,
                 listener,
                 address,
-                bootstrap_step: None,
+                founder_count: None,
                 launcher,
             });
         }
@@ -109,6 +120,12 @@ impl AgentArguments {
             Err(error) => return Err(error.into()),
         }
         let Some(secret) = secret.clone().filter(|_| !self.seeds.is_empty()) else {
+            if let Some(placement) = &self.placement {
+                let Placement { launch_name, agent_count, host_name, own_ip, .. } = placement;
+                let rendezvous = Rendezvous::open(directory, launch_name, *agent_count)?;
+                let find_ip = || Ok(*own_ip);
+                return self.meet_founders(&rendezvous, *agent_count, host_name, secret, find_ip);
+            }
             let step = step.context(
                 "this agent cannot find its job; start it with srun, or pass --seeds and --secret-file, or --join",
             )?;
@@ -123,16 +140,17 @@ impl AgentArguments {
             self.job.release_output_directory(Duration::ZERO)?;
         }
         self.adopt_started_job()?;
-        let seeds = self.seeds.iter().filter(|seed| !seed.trim().is_empty());
-        let seeds: Vec<SocketAddr> =
-            seeds.map(|seed| resolve_address("--seeds", seed, None)).collect::<Result<_, _>>()?;
-        let first_seed = seeds.first().context("--seeds is empty; give at least one HOST:PORT")?;
+        let seeds: Vec<SocketAddr> = self
+            .seeds
+            .iter()
+            .map(|seed| resolve_address("--seeds", seed, None))
+            .collect::<Result<_, _>>()?;
         let (listener, address) =
-            self.node.listen.bind_listener(first_seed.port(), || find_own_address(&seeds))?;
-        Ok(Endpoint { secret, seeds, listener, address, bootstrap_step: None, launcher: None })
+            self.node.listen.bind_listener(seeds[0].port(), || find_own_address(&seeds))?;
+        Ok(Endpoint { secret, seeds, listener, address, founder_count: None, launcher: None })
     }
 
-    /// Agrees on seeds and a secret with the other agents of `step`.
+    /// Checks `step` and its Slurm job, and finds its other agents.
     fn discover_step_agents(
         &self,
         step: &SlurmStep,
@@ -157,14 +175,27 @@ impl AgentArguments {
         if self.job.allow_continuation {
             lifetime::release_abandoned_output(directory, step)?;
         }
+        let find_ip =
+            || find_slurm_ip().context("cannot find this node's address; pass --interface");
+        self.meet_founders(&rendezvous, agent_count, &step.node_name, secret, find_ip)
+    }
+
+    /// Agrees on seeds and a secret with the other agents of `rendezvous`. `find_default_ip` gives the
+    /// address on which their scheduler reaches this node.
+    fn meet_founders(
+        &self,
+        rendezvous: &Rendezvous,
+        agent_count: u32,
+        node_name: &str,
+        secret: Option<Vec<u8>>,
+        find_default_ip: impl Fn() -> anyhow::Result<IpAddr>,
+    ) -> anyhow::Result<Endpoint> {
         self.job.release_output_directory(crate::job_directory::AGENT_EXIT_TIMEOUT)?;
         let secret = secret.map_or_else(|| rendezvous.agree_on_secret(), Ok)?;
         let (listener, address) = self.node.listen.bind_listener(0, || {
-            let slurm_ip =
-                find_slurm_ip().context("cannot find this node's address; pass --interface")?;
-            let (secret, node_name) = (Secret::from_bytes(&secret), &step.node_name);
-            NetworkChooser { rendezvous: &rendezvous, secret, agent_count, node_name }
-                .choose_ip(slurm_ip)
+            let secret = Secret::from_bytes(&secret);
+            NetworkChooser { rendezvous, secret, agent_count, node_name }
+                .choose_ip(find_default_ip()?)
         })?;
         let seeds = rendezvous.agree_on_seeds(address, self.job.get_start_timeout())?;
         Ok(Endpoint {
@@ -172,14 +203,16 @@ impl AgentArguments {
             seeds,
             listener,
             address,
-            bootstrap_step: Some(SlurmStep { task_count: agent_count, ..step.clone() }),
+            founder_count: Some(agent_count),
             launcher: self.get_launcher_address()?,
         })
     }
 
     /// Returns the address of the `respare run` that has started this agent.
     fn get_launcher_address(&self) -> anyhow::Result<Option<SocketAddr>> {
-        self.launcher_port.map(|port| Ok((read_srun_ip()?, port).into())).transpose()
+        let find_ip =
+            || self.placement.as_ref().map_or_else(read_srun_ip, |it| Ok(it.launcher.ip()));
+        self.launcher_port.map(|port| Ok((find_ip()?, port).into())).transpose()
     }
 
     /// Returns the job and the addresses of its voters, once one of them answers.

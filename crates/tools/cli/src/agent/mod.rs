@@ -27,6 +27,7 @@ use crate::host::{HostLoad, check_take_over_limit, divide_host, get_host_name};
 use crate::job_directory::repeat_during_outage;
 use crate::link::LauncherLink;
 use crate::options::NodeSettings;
+use crate::remote::FirstHostWatcher;
 use crate::stdin::{Scope, Spool};
 use crate::stdout_writer::StdoutWriter;
 pub use arguments::{AgentArguments, NodeOptions};
@@ -47,15 +48,28 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         arguments.node.on_finish.is_none() || arguments.join || arguments.launcher_port.is_some(),
         "--on-finish needs `respare run`"
     );
+    anyhow::ensure!(
+        !arguments.node.hosts.is_given() || arguments.launcher_port.is_some(),
+        "--hosts, --host-file and --remote-start need `respare run`; with `respare agent`, use --seeds"
+    );
+    arguments.expand_seeds()?;
+    let placement = arguments.placement.clone();
+    if placement.is_some() {
+        crate::remote::watch_kill_request();
+    }
     // A joining agent looks for the program as its job has done.
     let program = (!arguments.join).then(|| arguments.job.inspect_programs()).transpose()?;
     let step = SlurmStep::from_environment(arguments.node.step_per_node)?;
     // Each agent waits for ending jobs itself: `KillWait` can exceed its timeout for the first task.
     if !arguments.join {
-        arguments.job.finish_earlier_jobs(step.as_ref().is_none_or(SlurmStep::is_first_task))?;
+        // The `respare run` of a placement has completed their publications.
+        let is_first = placement.is_none() && step.as_ref().is_none_or(SlurmStep::is_first_task);
+        arguments.job.finish_earlier_jobs(is_first)?;
     }
     arguments.choose_output_directory(step.as_ref())?;
-    let host_name = step.as_ref().map_or_else(get_host_name, |step| step.node_name.clone());
+    let host_name = placement.as_ref().map(|it| it.host_name.clone());
+    let host_name =
+        host_name.or(step.as_ref().map(|it| it.node_name.clone())).unwrap_or_else(get_host_name);
     let failure_domain = arguments.node.domain.find_label(&host_name)?;
     // The adoption changes the current directory.
     arguments.secret_file = arguments.secret_file.map(std::path::absolute).transpose()?;
@@ -78,7 +92,9 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let layout = options.get_layout();
     program.description.mpi.interface =
         arguments.node.listen.interface.as_deref().map(|name| name.trim().into());
-    let owns_cpus = step.as_ref().map(|step| adopt_allocated_cpus(step.cpu_count)).transpose()?;
+    let cpu_count = placement.as_ref().and_then(|it| it.cpu_count);
+    let cpu_count = cpu_count.or(step.as_ref().map(|step| step.cpu_count));
+    let owns_cpus = cpu_count.map(adopt_allocated_cpus).transpose()?;
     let load = HostLoad { rank_count: layout.ranks_per_node, member_count: 1, spare_count: 0 };
     if take_over.is_some() {
         check_take_over_limit(&layout)?;
@@ -98,9 +114,9 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     if arguments.report_obsolete_request() {
         return Ok(ExitCode::SUCCESS);
     }
-    let Endpoint { secret, seeds, listener, address, bootstrap_step, launcher: launcher_address } =
+    let Endpoint { secret, seeds, listener, address, founder_count, launcher: launcher_address } =
         endpoint?;
-    if let Some(step) = step.clone().filter(|step| bootstrap_step.is_none() && step.is_first_task())
+    if let Some(step) = step.clone().filter(|step| founder_count.is_none() && step.is_first_task())
     {
         // These agents share no file through which all of them could refuse to start.
         std::thread::spawn(move || check_failure_options(&step).as_deref().map(print_warning));
@@ -130,6 +146,17 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         std::thread::spawn(|| warn_on_error(watcher.watch_time_limit()));
     }
 
+    if let Some(placement) = placement.as_ref().filter(|it| it.is_pbs_job) {
+        let watcher = FirstHostWatcher {
+            launcher: placement.launcher,
+            secret: Secret::from_bytes(&secret),
+            address,
+            stop_signal: options.stop_signal,
+            failure_timeout: options.failure_timeout,
+        };
+        std::thread::spawn(move || warn_on_error(watcher.watch_launcher()));
+    }
+
     if let Some(step) = step.clone().filter(|_| arguments.node.spares_on_demand) {
         let watcher = DepartureWatcher {
             output_directory: options.output_directory.clone(),
@@ -154,6 +181,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let start_link = |address| {
         LauncherLink::start(Secret::from_bytes(&secret), address, options.failure_timeout)
     };
+    let is_part_of_launch = founder_count.is_some() || take_over.is_some();
     let reporter = Arc::new(DirectReporter {
         link: launcher_address.map(start_link).transpose()?,
         stdout: Mutex::new(launcher_address.is_none().then(StdoutWriter::open).transpose()?),
@@ -168,10 +196,11 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         command: options.command.clone(),
         output_directory: options.output_directory.clone(),
         allow_continuation: options.allow_continuation,
-        generated_secret: (bootstrap_step.is_some()
+        generated_secret: (founder_count.is_some()
             && (arguments.secret_file.is_none() || launcher_address.is_some()))
         .then(|| secret.clone()),
-        owner_step: step.clone().filter(|_| bootstrap_step.is_some() || take_over.is_some()),
+        is_part_of_launch,
+        owner_step: step.clone().filter(|_| is_part_of_launch),
         launch: take_over.map(|(_, launch)| launch),
         job: OnceLock::new(),
         node: OnceLock::new(),
@@ -189,11 +218,11 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         // The file exists only if a job has run in this directory. A new step is never that job.
         known_addresses: addresses::read_addresses(&options.output_directory)
             .ok()
-            .filter(|_| bootstrap_step.is_none())
+            .filter(|_| founder_count.is_none())
             .unwrap_or_default(),
         node: None,
         failure_domain,
-        expected_node_count: bootstrap_step.map_or(node_count, |step| step.task_count),
+        expected_node_count: founder_count.unwrap_or(node_count),
         ram_directory,
         resources,
         program,
@@ -210,7 +239,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     }));
     let spare_commands = options.create_spare_commands()?;
     config.spare_provider = spare_commands.clone().map(|commands| commands as _);
-    if step.is_some() {
+    if step.is_some() || placement.is_some_and(|it| it.is_pbs_job) {
         config.forwarded_signals = &respare_supervisor::FORWARDED_SIGNALS;
     }
     let exit = respare_agent::run_agent(&config, &listener)?;

@@ -34,7 +34,9 @@ pub struct DirectReporter {
     pub command: Vec<std::ffi::OsString>,
     pub output_directory: PathBuf,
     pub allow_continuation: bool,
-    /// The step of this agent, if its Slurm job starts the job or takes it over.
+    /// Whether this agent is among those that start the job together, or take it over.
+    pub is_part_of_launch: bool,
+    /// The step of this agent, if it is part of a launch.
     pub owner_step: Option<SlurmStep>,
     /// Present with `--take-over`.
     pub launch: Option<LaunchId>,
@@ -61,13 +63,16 @@ impl DirectReporter {
     }
 
     fn record_launch(&self, job: JobId, launch_index: usize) {
-        let Some(step) = self.owner_step.clone() else { return };
-        let directory = self.output_directory.clone();
+        if !self.is_part_of_launch {
+            return;
+        }
+        let (step, directory) = (self.owner_step.clone(), self.output_directory.clone());
         let mut address = self.link.as_ref().map(|link| link.address);
         // The launcher is then on this host, and listens on every interface.
         address.iter_mut().filter(|it| it.ip().is_loopback()).for_each(|it| it.set_ip(self.own_ip));
         write_until_success(move || {
-            lifetime::record_owner(&directory, job, launch_index, &step)?;
+            step.iter()
+                .try_for_each(|it| lifetime::record_owner(&directory, job, launch_index, it))?;
             address.map_or(Ok(()), |it| write_launcher_address(&directory, job, launch_index, it))
         });
     }

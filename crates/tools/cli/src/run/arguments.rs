@@ -5,17 +5,18 @@ use clap::ArgMatches;
 use clap::parser::ValueSource;
 use respare_types::Layout;
 
+use super::scheduler::BatchJob;
 use crate::agent::NodeOptions;
 use crate::options::JobOptions;
 
 #[derive(clap::Args)]
 pub struct RunArguments {
-    /// Start all nodes on this host, even in a Slurm allocation of several nodes.
-    #[arg(long)]
+    /// Start all nodes on this host, even in a batch job of several nodes.
+    #[arg(long, conflicts_with_all = ["hosts", "host_file"])]
     pub(super) local: bool,
     /// In a Slurm job, add its nodes as spares to the job that runs in the current directory or in
     /// --output-directory.
-    #[arg(long, conflicts_with = "local")]
+    #[arg(long, conflicts_with_all = ["local", "hosts", "host_file", "remote_start"])]
     pub(super) join: bool,
     /// Move the job that runs in the current directory or in --output-directory to this command's nodes.
     /// Without such a job, exit with status 69.
@@ -29,12 +30,13 @@ pub struct RunArguments {
     pub(super) nodes_per_domain: Option<std::num::NonZeroU32>,
     #[command(flatten)]
     pub(super) job: JobOptions,
-    #[command(flatten, next_help_heading = "Under Slurm")]
+    #[command(flatten, next_help_heading = "On several hosts")]
     pub(super) node: NodeOptions,
 }
 
 /// The options of `NodeOptions` that mean nothing on one host.
-const HOST_OPTIONS: [&str; 7] = [
+const HOST_OPTIONS: [&str; 8] = [
+    "remote_start",
     "listen",
     "interface",
     "failure_domain",
@@ -57,15 +59,19 @@ impl RunArguments {
         );
         if let Some(id) = HOST_OPTIONS.iter().find(|id| is_option_given(matches, id)) {
             bail!(
-                "--{} needs a Slurm allocation of several nodes, or `respare agent`",
+                "--{} needs a Slurm allocation of several nodes, another source of hosts, or `respare agent`",
                 id.replace('_', "-")
             );
         }
+        self.check_stop_options()
+    }
+
+    pub(super) fn check_stop_options(&self) -> anyhow::Result<()> {
         let has_stop_option = self.node.stop_margin.is_some_and(|margin| !margin.is_zero())
             || self.job.stop_signal.is_some() && self.job.min_extra_nodes == 0;
         ensure!(
-            !has_stop_option || respare_slurm::read_job_id().is_some(),
-            "--stop-margin and --stop-signal need a Slurm job, whose time limit they refer to; \
+            !has_stop_option || BatchJob::from_environment().is_some(),
+            "--stop-margin and --stop-signal need a Slurm job or a PBS job, whose time limit they refer to; \
              --stop-signal also works with --min-extra-nodes"
         );
         Ok(())

@@ -22,6 +22,7 @@ use super::cleanup::{Cleanup, LAUNCH_VARIABLE};
 use super::local_agent::{Assignment, LOCAL_AGENT_SUBCOMMAND};
 use super::observer::{JobObserver, JobResult, Observation};
 use super::printer::PrinterInput;
+use super::scheduler::BatchJob;
 use super::signal_step::Variables;
 use super::stderr_writers::{StderrWriter, find_stderr_thread};
 use super::take_over::TakeOver;
@@ -109,12 +110,11 @@ impl<'a> Launcher<'a> {
             JobObserver::start(&arguments.job, events, stdout, secret, listener, take_over)?;
         let NodeOptions { stop_margin, .. } = arguments.node;
         let stop_signal = arguments.job.stop_signal;
-        // A container can have the variables of a Slurm job without its commands.
-        let has_default_margin = || stop_signal.is_some() || which::which("squeue").is_ok();
-        if let Some(slurm_job_id) = respare_slurm::read_job_id()
-            && stop_margin.map_or_else(has_default_margin, |margin| !margin.is_zero())
+        let has_default_margin = |job: &BatchJob| stop_signal.is_some() || job.has_commands();
+        if let Some(batch_job) = BatchJob::from_environment()
+            && stop_margin.map_or_else(|| has_default_margin(&batch_job), |it| !it.is_zero())
         {
-            observer.signal_relay.watch_time_limit(slurm_job_id, stop_margin, stop_signal);
+            observer.signal_relay.watch_time_limit(batch_job, stop_margin, stop_signal);
         }
         Ok(Self {
             arguments,

@@ -1,8 +1,9 @@
-//! `respare run`: a whole job, in a Slurm allocation or on this host.
+//! `respare run`: a whole job, on the hosts of a scheduler or on this host.
 
 mod arguments;
 mod batch_script;
 mod cleanup;
+mod host_launcher;
 mod last_write;
 mod launcher;
 mod launcher_step;
@@ -11,8 +12,10 @@ mod observer;
 mod pipeline;
 mod predecessor;
 mod printer;
+mod remote_hosts;
 mod remote_run;
 mod risk;
+mod scheduler;
 mod signal_relay;
 mod signal_step;
 mod slurm_launcher;
@@ -31,7 +34,6 @@ use respare_publisher::directory::{
     HIDDEN_DIRECTORY, OutputDirectory, STDOUT_DIRECTORY, generate_unique_name,
 };
 use respare_publisher::last_stdout::LastStdout;
-use respare_slurm::Allocation;
 use respare_types::Layout;
 use respare_types::event::{EventRecord, Outcome};
 
@@ -48,6 +50,7 @@ use launcher::Launcher;
 pub use launcher_step::{LAUNCHER_TASK_SUBCOMMAND, run_launcher_task};
 pub use local_agent::{LOCAL_AGENT_SUBCOMMAND, run_local_agent};
 use observer::{Ending, JobResult};
+pub use remote_hosts::HostOptions;
 pub use signal_step::{SIGNAL_TASK_SUBCOMMAND, run_signal_task};
 pub use spare_jobs::{REQUEST_SUBCOMMAND, RequestArguments, request_spare};
 pub use take_over::HANDED_OVER_STATUS;
@@ -114,17 +117,17 @@ pub fn run_job(
         take_over = Some(found);
     }
     let take_over = take_over.as_ref();
-    let mut allocation = if arguments.local { None } else { Allocation::from_environment(2)? };
-    match &mut allocation {
-        Some(allocation) => slurm_launcher::fit_layout(
+    let mut scheduler = scheduler::find_scheduler(&arguments)?;
+    match &mut scheduler {
+        Some(scheduler) => scheduler::fit_layout(
             &mut arguments,
-            allocation,
+            scheduler.as_mut(),
             has_ranks_per_node || take_over.is_some(),
         )?,
         None => arguments.check_local_options(matches)?,
     }
-    // Under Slurm, each agent adopts the launch.
-    let adopted_job = take_over.filter(|_| allocation.is_none()).map(|it| it.job);
+    // On several hosts, each agent adopts the launch.
+    let adopted_job = take_over.filter(|_| scheduler.is_none()).map(|it| it.job);
     let outage_timeout = arguments.get_outage_timeout();
     let launch = repeat_during_outage(outage_timeout, || {
         adopted_job.map_or(Ok(None), |job| arguments.job.adopt_launch(job))
@@ -164,7 +167,7 @@ pub fn run_job(
     let settings = printer::PrinterSettings {
         worker_count: options.get_layout().get_worker_count(),
         spool_directory: options.output_directory.join(HIDDEN_DIRECTORY),
-        is_journaled: allocation.is_some(),
+        is_journaled: scheduler.is_some(),
     };
     let is_take_over = take_over.is_some();
     let printer = std::thread::spawn(move || {
@@ -173,7 +176,7 @@ pub fn run_job(
     });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let JobResult { ending, job, final_outcome } = runtime.block_on(async {
-        let Some(allocation) = &mut allocation else {
+        let Some(scheduler) = &mut scheduler else {
             return Launcher::new(
                 &arguments,
                 program,
@@ -185,9 +188,9 @@ pub fn run_job(
             .run_cluster()
             .await;
         };
-        slurm_launcher::run_in_allocation(
+        host_launcher::run_on_hosts(
             &arguments,
-            allocation,
+            scheduler.as_mut(),
             has_ranks_per_node,
             &mut events,
             stdout_sender,
@@ -324,6 +327,13 @@ fn report_export_restriction() {
             "as under srun, {name} limits the variables of the ranks; set it to ALL to pass them all"
         ));
     }
+}
+
+/// Every host beyond those that the layout needs is a spare.
+fn report_start_on_hosts(arguments: &RunArguments, host_count: u32) {
+    let layout = arguments.job.get_layout();
+    let used_count = layout.get_member_count() + layout.get_extra_voter_count();
+    report_start(arguments, Layout { spare_count: host_count - used_count, ..layout }, host_count);
 }
 
 fn report_start(arguments: &RunArguments, layout: Layout, node_count: u32) {

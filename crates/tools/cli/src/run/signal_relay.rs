@@ -19,6 +19,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::batch_script::{find_batch_script, wait_for_exit};
+use super::scheduler::BatchJob;
 use super::signal_step::{SignalStep, Variables};
 use crate::signals::relay_request;
 
@@ -136,10 +137,10 @@ impl SignalRelay {
         }
     }
 
-    /// Stops the program `margin` before the time limit of the Slurm job, with `signal` if given.
+    /// Stops the program `margin` before the time limit of `batch_job`, with `signal` if given.
     pub fn watch_time_limit(
         &self,
-        slurm_job_id: u32,
+        batch_job: BatchJob,
         margin: Option<Duration>,
         signal: Option<i32>,
     ) {
@@ -148,7 +149,7 @@ impl SignalRelay {
         });
         let runtime = tokio::runtime::Handle::current();
         std::thread::spawn(move || {
-            lifetime::wait_for_margin(slurm_job_id, margin);
+            lifetime::wait_for_margin(|| batch_job.query_remaining_time(), margin);
             runtime.spawn(relay);
         });
     }
@@ -168,7 +169,7 @@ impl SignalRelay {
                         _ => return number,
                     }
                     // Elsewhere the ranks are in other process groups, and no sender knows them.
-                    create_job_signal(number, respare_slurm::read_job_id().is_some(), Duration::ZERO)
+                    create_job_signal(number, BatchJob::from_environment().is_some(), Duration::ZERO)
                 }
                 Some(signal) = self.slurm_signals.recv() => signal,
                 Some(result) = self.termination.join_next() => match result {

@@ -1,72 +1,138 @@
-//! Starts one agent on each node of a Slurm allocation, and follows the job.
+//! Starts one agent on each node of a Slurm allocation.
 
-use std::ffi::OsString;
-use std::net::{Ipv4Addr, Ipv6Addr};
+use std::io::PipeWriter;
 use std::os::unix::net::UnixDatagram;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
 use std::process::{ExitCode, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use futures::future::{OptionFuture, join_all, try_join_all};
+use futures::future::{LocalBoxFuture, join_all, try_join_all};
 use respare_agent::signals::watch_signals;
-use respare_net::{Secret, bind_listener};
-use respare_publisher::directory::generate_unique_name;
+use respare_scheduler::NodePool;
 use respare_slurm::Allocation;
-use respare_slurm::orphans::is_finish_command_running;
-use respare_slurm::shared_file::get_slurm_directory;
 use respare_supervisor::FORWARDED_SIGNALS;
 use rustix::process::{
     Pid, Resource, Signal, kill_process, set_parent_process_death_signal, setrlimit,
 };
-use tempfile::TempPath;
 use tokio::process::{Child, Command};
 use tokio::sync::broadcast;
 use tokio::time::timeout;
 
 use super::arguments::RunArguments;
-use super::observer::{JobObserver, JobResult, Observation};
-use super::printer::PrinterInput;
+use super::scheduler::{AgentLaunch, Scheduler};
 use super::stderr_writers::StderrWriter;
-use super::take_over::TakeOver;
 use crate::console::print_diagnostic;
-use crate::events::EventWriter;
-use crate::finish_command::claim_finish_command;
-use crate::job_directory::repeat_during_outage;
-use crate::message_spool::SpoolReader;
-use crate::options::JobOptions;
-use crate::stdin::Spool;
+use crate::script_environment::DESCRIPTOR_LIMIT;
 
 pub const SRUN_ERROR: &str = "cannot run srun; add Slurm's commands to PATH";
-/// The time in which `srun` ends by itself after its last task.
-const SRUN_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// `srun` would wait for a dead node until Slurm sets it DOWN.
 const SRUN_TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Checks that the job fits `allocation`, and chooses `--ranks-per-node` unless it is given.
-pub fn fit_layout(
-    arguments: &mut RunArguments,
-    allocation: &mut Allocation,
-    has_ranks_per_node: bool,
-) -> anyhow::Result<()> {
-    ensure!(
-        !arguments.replace_nodes && arguments.nodes_per_domain.is_none(),
-        "--replace-nodes and --nodes-per-domain are for a cluster on one host, and this is a Slurm \
-         allocation of {} nodes; omit them, or pass --local",
-        allocation.get_node_count()
-    );
-    let job = &mut arguments.job;
-    if arguments.node.spares_on_demand {
-        super::spare_jobs::check_options(job)?;
+pub struct SlurmSteps {
+    allocation: Allocation,
+    steps: Vec<Child>,
+    /// `None` if the agents share one step.
+    reservation: Option<Vec<UnixDatagram>>,
+    /// Keeps the stdin of the steps open. It exists from the first start on.
+    stdin_writer: Option<PipeWriter>,
+}
+
+impl SlurmSteps {
+    /// Returns `None` outside a Slurm job of several nodes.
+    pub fn find_allocation() -> anyhow::Result<Option<Self>> {
+        Ok(Allocation::from_environment(2)?.map(|allocation| Self {
+            allocation,
+            steps: Vec::new(),
+            reservation: None,
+            stdin_writer: None,
+        }))
     }
-    job.get_layout().validate()?;
-    exclude_failed_nodes(allocation)?;
-    if !has_ranks_per_node {
-        job.layout.ranks_per_node =
-            allocation.choose_ranks_per_node(|count| job.create_layout(count));
+
+    fn start_steps(&mut self, launch: &AgentLaunch) -> anyhow::Result<()> {
+        let restore_limit = raise_descriptor_limit()?;
+        if self.stdin_writer.is_none() {
+            super::report_export_restriction();
+            super::report_start_on_hosts(launch.arguments, self.allocation.get_node_count());
+            self.reservation = match launch.arguments.node.step_per_node {
+                true => Some(Vec::new()),
+                false => reserve_steps(&self.allocation),
+            };
+        }
+        let (stdin_reader, stdin_writer) = std::io::pipe()?;
+        (self.steps, self.stdin_writer) = (Vec::new(), Some(stdin_writer));
+        for mut command in self.allocation.create_agent_steps(
+            &launch.agent_arguments,
+            launch.stdin_file,
+            self.reservation.is_some(),
+        )? {
+            command.stdin(stdin_reader.try_clone()?);
+            restore_limit(&mut command);
+            self.steps.push(Command::from(command).spawn().context(SRUN_ERROR)?);
+        }
+        Ok(())
     }
-    allocation.check_layout(&job.get_layout())
+}
+
+impl Scheduler for SlurmSteps {
+    fn prepare_nodes(&mut self, arguments: &RunArguments) -> anyhow::Result<()> {
+        ensure!(
+            arguments.node.hosts.remote_start.is_none(),
+            "--remote-start is not possible in a Slurm allocation, where srun starts the agents"
+        );
+        if arguments.node.spares_on_demand {
+            super::spare_jobs::check_options(&arguments.job)?;
+        }
+        exclude_failed_nodes(&mut self.allocation)
+    }
+
+    fn get_node_pool(&self) -> NodePool {
+        self.allocation.get_node_pool()
+    }
+
+    /// Spares can replace all agents of this Slurm job, whose time limit still ends the program.
+    fn has_time_limit_watchers(&self, arguments: &RunArguments) -> bool {
+        arguments.job.spare_requests.spare_command.is_none()
+    }
+
+    fn start_agents<'a>(
+        &'a mut self,
+        launch: &'a AgentLaunch,
+    ) -> LocalBoxFuture<'a, anyhow::Result<()>> {
+        Box::pin(async { self.start_steps(launch) })
+    }
+
+    fn wait_for_agents(&mut self) -> LocalBoxFuture<'_, bool> {
+        Box::pin(async {
+            let statuses = join_all(self.steps.iter_mut().map(Child::wait)).await;
+            statuses.iter().flatten().any(|status| !status.success())
+        })
+    }
+
+    /// `srun` kills a step that it cannot launch on a node which has crashed since the probe.
+    fn exclude_failed_launch(&mut self) -> anyhow::Result<bool> {
+        let node_count = self.allocation.get_node_count();
+        if self.reservation.is_none() {
+            self.allocation.warnings.clear();
+            exclude_failed_nodes(&mut self.allocation)?;
+        }
+        Ok(self.allocation.get_node_count() < node_count)
+    }
+
+    fn list_stderr_writers(&self) -> Vec<StderrWriter> {
+        self.steps.iter().filter_map(|step| Some(StderrWriter::Srun(step.id()? as i32))).collect()
+    }
+
+    fn end_agents(&mut self, exit_timeout: Duration) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async move {
+            for (delay, signal) in
+                [(exit_timeout, Signal::TERM), (SRUN_TERMINATION_TIMEOUT, Signal::KILL)]
+            {
+                let _ = timeout(delay, self.wait_for_agents()).await;
+                self.steps.iter().for_each(|step| signal_step(step, signal));
+            }
+        })
+    }
 }
 
 fn exclude_failed_nodes(allocation: &mut Allocation) -> anyhow::Result<()> {
@@ -97,42 +163,12 @@ fn reserve_steps(allocation: &Allocation) -> Option<Vec<UnixDatagram>> {
 /// Raises this process's limit, since each node costs it three descriptors. Returns the function that
 /// gives an `srun` the former limit, which that passes on to the ranks.
 fn raise_descriptor_limit() -> std::io::Result<impl Fn(&mut std::process::Command)> {
-    let limit = crate::host::raise_descriptor_limit()?;
+    crate::host::raise_descriptor_limit()?;
+    let limit = *DESCRIPTOR_LIMIT.get().expect("the limit has been raised");
     Ok(move |command: &mut std::process::Command| {
         // SAFETY: the closure makes one system call.
         unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
     })
-}
-
-/// Returns the arguments of this command, after the options that it has derived itself.
-pub(super) fn list_forwarded_arguments(
-    arguments: &RunArguments,
-    has_ranks_per_node: bool,
-) -> Vec<OsString> {
-    let options = &arguments.job;
-    let mut words = Vec::new();
-    if !has_ranks_per_node {
-        words.extend(["--ranks-per-node".into(), options.layout.ranks_per_node.to_string().into()]);
-    }
-    if arguments.node.spares_on_demand {
-        let spares = options.spare_requests.clone();
-        words.extend(
-            spares.spare_command.into_iter().flat_map(|line| ["--spare-command".into(), line]),
-        );
-        words.extend(
-            spares
-                .spare_cancel_command
-                .into_iter()
-                .flat_map(|line| ["--spare-cancel-command".into(), line]),
-        );
-    }
-    words.extend(std::env::args_os().skip(2));
-    if arguments.take_over
-        && let Some(index) = words.iter().position(|word| word == "--take-over")
-    {
-        words.remove(index);
-    }
-    words
 }
 
 /// Runs the agents that join a running job. Like one `srun`, it passes signals on to all of them, and
@@ -182,191 +218,5 @@ fn signal_step(step: &Child, signal: Signal) {
     // A child that has been reaped has no id.
     if let Some(pid) = step.id().and_then(|id| Pid::from_raw(id as i32)) {
         let _ = kill_process(pid, signal);
-    }
-}
-
-/// Copies stdin to `path` if it is a file or a finished pipe, and returns whether it is. Several
-/// `srun` processes would each forward a part of it.
-fn share_stdin(options: &JobOptions, path: &Path) -> anyhow::Result<bool> {
-    let ram_directory = options.create_ram_directory()?;
-    Ok(Spool::copy_finished_stdin(ram_directory.path(), path)?)
-}
-
-/// Runs the job. Returns when its steps have ended.
-pub async fn run_in_allocation(
-    arguments: &RunArguments,
-    allocation: &mut Allocation,
-    has_ranks_per_node: bool,
-    events: &mut EventWriter,
-    stdout: std::sync::mpsc::Sender<PrinterInput>,
-    take_over: Option<&TakeOver>,
-) -> anyhow::Result<JobResult> {
-    let (options, launch) = (&arguments.job, take_over.map(|it| it.launch));
-    let secret =
-        take_over.map_or_else(|| Secret::generate_text().into_bytes(), |it| it.secret.clone());
-    let directory = std::path::absolute(get_slurm_directory(&options.output_directory))?;
-    // The job's own file can belong to a running job, until this one has claimed the directory.
-    let create_path = |name| TempPath::try_from_path(directory.join(generate_unique_name(name)));
-    let (secret_path, stdin_path) = (create_path("secret")?, create_path("stdin")?);
-    repeat_during_outage(arguments.get_outage_timeout(), || {
-        // Unlike the error of `create_dir_all` for a directory that exists, that of `metadata` shows an outage.
-        if !std::fs::exists(&directory)? {
-            std::fs::create_dir_all(&directory)
-                .with_context(|| format!("cannot create {}", directory.display()))?;
-        }
-        crate::secret::write_private_file(&secret_path, &secret)
-    })?;
-    let has_stdin_file =
-        launch.is_none() && share_stdin(options, &stdin_path).context("cannot copy stdin")?;
-    let restore_limit = raise_descriptor_limit()?;
-    // Like `srun`, it listens on every interface.
-    let listener = bind_listener((Ipv6Addr::UNSPECIFIED, 0).into())
-        .ok()
-        .filter(|listener| rustix::net::sockopt::ipv6_v6only(listener) == Ok(false))
-        .map_or_else(|| bind_listener((Ipv4Addr::UNSPECIFIED, 0).into()), Ok)
-        .context("cannot listen for the agents")?;
-    let mut observer = JobObserver::start(
-        options,
-        events,
-        stdout,
-        Secret::from_bytes(&secret),
-        listener,
-        take_over,
-    )?;
-
-    let mut agent: Vec<OsString> = vec!["agent".into()];
-    agent.extend(["--secret-file".into(), secret_path.as_os_str().into()]);
-    agent.extend(["--launcher-port".into(), observer.links.address.port().to_string().into()]);
-    if options.requested_output_directory.is_none() {
-        agent.extend(["--output-directory".into(), options.output_directory.clone().into()]);
-    }
-    if let Some(launch) = launch {
-        agent.extend(["--join".into(), format!("--launch={launch}").into()]);
-    }
-    agent.extend(list_forwarded_arguments(arguments, has_ranks_per_node));
-    let layout = options.get_layout();
-    let used_count = layout.get_member_count() + layout.get_extra_voter_count();
-    super::report_export_restriction();
-    super::report_start(
-        arguments,
-        respare_types::Layout { spare_count: allocation.get_node_count() - used_count, ..layout },
-        allocation.get_node_count(),
-    );
-    // Any other stdin is a pipe that stays open, so the job ends if rank 0 reads it.
-    let (stdin_reader, _stdin_writer) = std::io::pipe()?;
-    let stdin_file = has_stdin_file.then_some(&*stdin_path);
-    let (requests_spares, stop_margin) =
-        (options.spare_requests.spare_command.is_some(), arguments.node.stop_margin);
-    // Spares can replace all agents of this Slurm job, whose time limit still ends the program.
-    if let Some(slurm_job_id) = respare_slurm::read_job_id()
-        && requests_spares
-        && stop_margin != Some(Duration::ZERO)
-    {
-        observer.signal_relay.watch_time_limit(slurm_job_id, stop_margin, options.stop_signal);
-    }
-    let reservation =
-        if arguments.node.step_per_node { Some(Vec::new()) } else { reserve_steps(allocation) };
-    let (mut steps, interruption) = loop {
-        let mut steps = Vec::new();
-        for mut command in
-            allocation.create_agent_steps(&agent, stdin_file, reservation.is_some())?
-        {
-            command.stdin(stdin_reader.try_clone()?);
-            restore_limit(&mut command);
-            steps.push(Command::from(command).spawn().context(SRUN_ERROR)?);
-        }
-        let interruption = follow_steps(&mut observer, &mut steps, requests_spares).await;
-        // `srun` kills a step that it cannot launch on a node which has crashed since the probe.
-        let has_launch_failed = matches!(interruption, Ok(None))
-            && reservation.is_none()
-            && observer.has_agent_failed
-            && observer.job.is_none()
-            && !observer.has_outcome();
-        let node_count = allocation.get_node_count();
-        if has_launch_failed {
-            allocation.warnings.clear();
-            exclude_failed_nodes(allocation)?;
-        }
-        if allocation.get_node_count() == node_count {
-            break (steps, interruption);
-        }
-        allocation.check_layout(&layout)?;
-        observer.has_agent_failed = false;
-    };
-    if let Some(job) = observer.job.filter(|_| observer.launch_index.is_some())
-        && arguments.node.on_finish.is_some()
-        && observer.outcome.is_some()
-        && !claim_finish_command(&options.output_directory, job).is_ok_and(|is_own| is_own)
-    {
-        // An agent has taken this launcher for lost, and the end of its step would kill the command.
-        while is_finish_command_running(&options.output_directory, job)
-            && timeout(SRUN_EXIT_TIMEOUT, join_all(steps.iter_mut().map(Child::wait)))
-                .await
-                .is_err()
-        {}
-    }
-    if !observer.signal_relay.is_detached || observer.has_outcome() {
-        observer.links.interrupt_agents(options.failure_timeout).await;
-    }
-    let mut exit_timeout = SRUN_EXIT_TIMEOUT;
-    if matches!(interruption, Ok(None)) {
-        let writers = steps.iter().filter_map(|step| Some(StderrWriter::Srun(step.id()? as i32)));
-        let started_at = Instant::now();
-        observer.wait_for_stderr(writers.collect(), SRUN_EXIT_TIMEOUT).await;
-        exit_timeout = exit_timeout.saturating_sub(started_at.elapsed());
-    }
-    end_steps(&mut steps, exit_timeout).await;
-    observer.conclude_job(interruption).await
-}
-
-/// Returns once the job has ended, with the signal that interrupted it, if any.
-async fn follow_steps(
-    observer: &mut JobObserver<'_>,
-    steps: &mut [Child],
-    requests_spares: bool,
-) -> anyhow::Result<Option<i32>> {
-    let mut exits = std::pin::pin!(join_all(steps.iter_mut().map(Child::wait)));
-    let mut has_steps = true;
-    loop {
-        // Spares of another Slurm job can outlive the steps. `srun` can wait for a dead node, when all
-        // agents that are alive have given up.
-        let is_alone = !observer.links.has_links() && (!has_steps || observer.has_outcome());
-        // Without the coordinator's outcome, it may be this host that is cut off.
-        let spool = observer.spool.clone().filter(|_| observer.outcome.is_none());
-        let silence = OptionFuture::from(spool.as_deref().map(SpoolReader::wait_until_silent));
-        tokio::select! {
-            _ = silence, if is_alone => break,
-            statuses = &mut exits, if has_steps => {
-                has_steps = false;
-                observer.has_agent_failed = statuses.iter().flatten().any(|status| !status.success());
-                if !requests_spares {
-                    detach_from_drained_job(observer);
-                }
-            }
-            observation = observer.observe_job() => match observation? {
-                Observation::Interrupted(number) => return Ok(Some(number)),
-                Observation::ExitTimeout => break,
-                _ => {}
-            }
-        }
-    }
-    Ok(None)
-}
-
-/// Call it once the steps have ended.
-fn detach_from_drained_job(observer: &mut JobObserver) {
-    if observer.has_drained_node && !observer.has_outcome() && observer.links.has_links() {
-        observer.signal_relay.is_detached = true;
-        print_diagnostic(
-            "the job runs only on nodes that have joined it, and outlives this Slurm job",
-        );
-    }
-}
-
-async fn end_steps(steps: &mut [Child], exit_timeout: Duration) {
-    for (delay, signal) in [(exit_timeout, Signal::TERM), (SRUN_TERMINATION_TIMEOUT, Signal::KILL)]
-    {
-        let _ = timeout(delay, join_all(steps.iter_mut().map(Child::wait))).await;
-        steps.iter().for_each(|step| signal_step(step, signal));
     }
 }

@@ -10,7 +10,7 @@ use respare_slurm::launcher::strip_srun;
 use respare_slurm::spare_jobs::{SpareJobs, format_shell_command, list_node_options};
 
 use super::arguments::RunArguments;
-use super::slurm_launcher::list_forwarded_arguments;
+use super::host_launcher::list_forwarded_arguments;
 use crate::options::JobOptions;
 
 pub const REQUEST_SUBCOMMAND: &str = "request-slurm-spare";

@@ -1,5 +1,7 @@
 //! Lets the children of `respare run` write the ranks' remaining stderr before they are killed.
 
+use std::sync::Weak;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use procfs::process::{Process, Task};
@@ -8,12 +10,13 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-/// A child, with its pid.
-#[derive(Clone, Copy)]
+/// A child, with its pid, or a thread.
 pub enum StderrWriter {
     /// Its other threads keep writing to sockets.
     Agent(i32),
     Srun(i32),
+    /// The bytes that the thread has copied from a remote agent. The counter ends with the thread.
+    Connection(Weak<AtomicU64>),
 }
 
 /// Returns `None` if the agent `pid` has had no text for stderr.
@@ -26,12 +29,15 @@ pub fn find_stderr_thread(pid: i32) -> Option<Task> {
 
 impl StderrWriter {
     /// Returns `None` once the process has exited.
-    fn read_written_bytes(self) -> Option<u64> {
-        let (Self::Agent(pid) | Self::Srun(pid)) = self;
+    fn read_written_bytes(&self) -> Option<u64> {
+        let pid = match self {
+            Self::Agent(pid) | Self::Srun(pid) => *pid,
+            Self::Connection(counter) => return Some(counter.upgrade()?.load(Relaxed)),
+        };
         let process = Process::new(pid).ok().filter(Process::is_alive)?;
         let counters = match self {
             Self::Agent(_) => find_stderr_thread(pid).and_then(|thread| thread.io().ok()),
-            Self::Srun(_) => process.io().ok(),
+            _ => process.io().ok(),
         };
         Some(counters.map_or(0, |counters| counters.wchar))
     }
