@@ -54,7 +54,8 @@ pub struct MetricsArguments {
 
 #[derive(clap::Args)]
 pub struct DrainArguments {
-    /// A node's number in `respare status`, or its host name or IP address. The ranks restart once for all.
+    /// A node's number in `respare status`, or its host name or IP address, or a list such as
+    /// `node[01-04]`. The ranks restart once for all.
     #[arg(value_name = "NODE", required = true)]
     nodes: Vec<String>,
     #[command(flatten)]
@@ -195,8 +196,10 @@ pub fn drain_nodes(
 ) -> anyhow::Result<ExitCode> {
     let view = location.send_request(AdminRequest::Status)?;
     let mut members = BTreeMap::new();
-    for name in nodes {
-        let member = find_member(&view, name.trim())?;
+    let names = respare_scheduler::host_list::expand_host_list(&nodes.join(","))?;
+    ensure!(!names.is_empty(), "the list of nodes is empty; `respare status` lists the nodes");
+    for name in names {
+        let member = find_member(&view, &name)?;
         members.insert(member.node, member);
     }
     let mut spares = view.state.get_available_spares().filter(|it| !members.contains_key(&it.node));
