@@ -49,6 +49,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [Liveness of the agent](agent-liveness.md)
 - [Whether a job has ended](discovery-design.md)
 - [Failure detection under overload](failure-detection.md)
+- [Transfers that last long](long-transfers.md)
 - [One policy for faults that kill no node](fault-policy.md)
 - [Detecting a job that hangs in MPI](hang-detection.md)
 - [What may count as a hang](hang-timers-design.md)
@@ -102,6 +103,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 
 ## Output: staging
 
+- [The output benchmark](output-benchmark.md)
 - [Staging and publishing files](output-staging.md)
 - [Finding the written blocks](write-log.md)
 - [Writes that a restore falsified](write-guards.md)
@@ -138,6 +140,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 ## Launching, signals and ending
 
 - [Launching under Slurm](slurm-launch.md)
+- [PBS and host files](pbs-and-host-files.md)
 - [Moving a job to the next allocation](take-over.md)
 - [The end of a launch](launch-end-design.md)
 - [Who records the end of a job](job-ending.md)
