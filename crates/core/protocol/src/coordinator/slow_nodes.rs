@@ -93,6 +93,8 @@ impl Coordinator {
                 |worker| self.reports.get(&worker).is_some_and(|it| it.report.has_steady_ranks);
             elapsed < STEADY_INTERVAL_FACTOR * interval
                 && monitor.round_index == state.index
+                && state.can_open_epoch()
+                && !state.has_handover()
                 && !monitor.histories.values().any(SpeedHistory::has_finding)
                 && state.get_workers().all(has_steady_ranks)
         };
