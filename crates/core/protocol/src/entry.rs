@@ -76,6 +76,11 @@ pub enum Entry {
     RestoreRedundancy {
         stripe: u32,
     },
+    /// The epoch that is due waits for the end of a large write. The entry only informs.
+    PostponeEpoch {
+        generation: Generation,
+        postponement: crate::state::Postponement,
+    },
     OpenEpoch {
         generation: Generation,
         purpose: EpochPurpose,

@@ -143,6 +143,8 @@ pub struct Queries {
     pub speed_probe: Option<(u64, u32)>,
     /// This epoch is due; each worker echoes it once the shared file system has answered a call.
     pub mount_check: Option<Epoch>,
+    /// Each worker that has a `RanksReport::write_sample` answers it there.
+    pub write_probe: Option<respare_types::writes::WriteProbe>,
 }
 
 /// The whole condition of a member, as far as the coordinator needs it.
@@ -217,6 +219,8 @@ pub struct RanksReport {
     pub has_exited: bool,
     /// `RankCommand::KillRanks` clears it once the ranks have exited.
     pub failure: Option<RankFailure>,
+    /// `None` until a local rank uses a file.
+    pub write_sample: Option<respare_types::writes::WriteSample>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

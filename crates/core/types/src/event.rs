@@ -75,6 +75,11 @@ pub enum Event {
     SignalForwarded {
         signal: i32,
     },
+    /// The epoch that is due waits for the end of a large write, for at most `max_seconds`.
+    EpochPostponed {
+        unsealed_bytes: u64,
+        max_seconds: f64,
+    },
     EpochStarted {
         epoch: Epoch,
     },

@@ -13,6 +13,7 @@ pub mod pieces;
 pub mod ranks;
 pub mod signal;
 pub mod transfer;
+pub mod writes;
 
 pub use identifiers::{
     Epoch, Generation, Incarnation, JobId, LaunchId, NodeId, Peer, Rank, Step, TransferId,

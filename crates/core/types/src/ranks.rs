@@ -59,6 +59,8 @@ pub enum RankCommand<S> {
         generation: Generation,
         shard: S,
     },
+    /// Asks for `WritesSampled`. It can come at any time after the first one of a generation.
+    ProbeWrites(crate::writes::WriteProbe),
     /// Stops every rank from passing a checkpoint call that the supervisor chooses and reports.
     HoldRanks {
         epoch: Epoch,
@@ -164,6 +166,11 @@ pub enum RankEvent<S> {
     /// Every local rank has reached its first checkpoint call of `generation`, or has finalized.
     Computing {
         generation: Generation,
+    },
+    /// The answer to `ProbeWrites`, or a default sample once a local rank uses a file.
+    WritesSampled {
+        generation: Generation,
+        sample: crate::writes::WriteSample,
     },
     /// No local rank passes checkpoint call `call` before `TakeSnapshot` or `DiscardSnapshot`.
     CallLimit {

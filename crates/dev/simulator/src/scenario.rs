@@ -12,6 +12,7 @@ use strum::IntoEnumIterator;
 use crate::injector::FaultKind;
 use crate::model::host_faults::HostFault;
 use crate::model::program::{Defect, Program};
+use crate::model::writes::{MAX_POSTPONEMENT, WritePattern};
 use crate::{Mark, TIMEOUT, Time};
 
 /// The seeds that are multiples of this have 1,024 nodes.
@@ -60,6 +61,8 @@ pub enum Focus {
     Outages,
     /// Long jobs with more losses than spares, whose requested nodes come late or never.
     NoSpares,
+    /// Programs that write restarts for several intervals, a slow history, or one endless file.
+    LargeWrites,
 }
 
 #[derive(Clone, Debug)]
@@ -98,6 +101,7 @@ pub struct Scenario {
     pub(crate) has_host_addresses: bool,
     /// Whether a step is longer than the failure timeout.
     pub(crate) has_long_steps: bool,
+    pub(crate) write_pattern: Option<WritePattern>,
     /// No fault starts after this time.
     pub(crate) fault_deadline: Time,
     pub(crate) mean_fault_interval: Time,
@@ -175,6 +179,7 @@ impl Scenario {
             has_host_faults: focus == Focus::Outages,
             has_host_addresses: focus == Focus::Neighbors,
             has_long_steps: false,
+            write_pattern: None,
             mean_fault_interval: TIMEOUT / 4
                 + choose_time(random, (2 * run_time).min(24 * TIMEOUT)),
             triggers,
@@ -267,6 +272,18 @@ impl Scenario {
                 self.program.is_coupled = false;
                 self.job.layout.parity_count = 0;
                 self.job.unrecoverable_timeout = Duration::from_micros(100 * TIMEOUT);
+                return self;
+            }
+            Focus::LargeWrites => {
+                use WritePattern::*;
+                self.write_pattern =
+                    Some(choose_value(random, &[Restarts, Restarts, History, Endless]));
+                self.has_shared_file_system = true;
+                self.program.step_count = random.u64(120..200);
+                self.job.mean_time_between_failures =
+                    Some(Duration::from_micros(4 * MAX_POSTPONEMENT));
+                self.fault_deadline += 20 * TIMEOUT * u64::from(self.profile != Profile::Transient);
+                self.triggers.push(EpochPostponed);
                 return self;
             }
             Focus::Outages => return self.add_host_faults(random),

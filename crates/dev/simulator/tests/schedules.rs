@@ -151,6 +151,11 @@ fn a_member_moves_away_from_the_neighbors_that_replacements_have_added() {
 }
 
 #[test]
+fn a_large_write_postpones_epochs_within_the_bound() {
+    check_scenario(run_schedules(1..100, Focus::LargeWrites), Mark::EpochPostponed);
+}
+
+#[test]
 fn a_faulty_host_is_replaced_and_an_outage_is_outlasted() {
     let summary = run_schedules(1..800, Focus::Outages);
     assert_eq!(summary.violations, []);

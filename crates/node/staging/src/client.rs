@@ -144,6 +144,14 @@ impl Client {
         self.unstaged_files.temporary_paths.is_imaged
     }
 
+    pub fn uses_files(&self) -> bool {
+        self.page.uses_files.load(Acquire)
+    }
+
+    pub fn get_write_logs(&self) -> &WriteLogs {
+        &self.write_logs
+    }
+
     pub fn get_generation(&self) -> Generation {
         Generation(self.page.generation.load(Acquire))
     }

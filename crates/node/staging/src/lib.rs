@@ -7,6 +7,7 @@
 //! | Locks and exclusive creations exclude others | `file_locks`, `other_jobs` |
 //! | Calls that bypass glibc are trapped | `filter/` of `respare-staging-preload`, `static_tools` |
 //! | A repeated initialization sees its first files | `initialization`, `code_files` |
+//! | A large write postpones the epoch | `write_monitor` |
 //! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `hard_links`, `linked_writes`, `published_entries`, `origins` |
 //! | Images save temporary files | `temporary`, `undo_log`, `inode_history`, `cache_entries`, `append_log` |
 //! | `respare verify` restores unstaged files | `originals`, `write_reversal` |
@@ -81,6 +82,7 @@ mod unstaged;
 mod vanished_copies;
 mod workspace;
 mod write_log;
+mod write_monitor;
 mod write_reversal;
 
 pub use code_files::{find_code_file_outage, find_first_versions, hold_code_files};

@@ -26,6 +26,7 @@ use respare_publisher::{StdoutSink, format_tail};
 use respare_rank_ipc::Lease;
 use respare_types::event::Outcome;
 use respare_types::ranks::{GenerationPlan, RankFailureKind};
+use respare_types::writes::WriteProbe;
 use respare_types::{Epoch, Generation, Rank};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
@@ -53,6 +54,7 @@ use crate::temporary::find_temporary_path;
 use crate::timeline::{Clients, Timeline};
 use crate::undo_log::UndoLog;
 use crate::workspace::Workspace;
+use crate::write_monitor::WriteMonitor;
 
 /// The most stdout that a node keeps in memory between two seals.
 const MAX_UNSEALED_BYTES: usize = 8 << 30;
@@ -83,6 +85,8 @@ pub enum Command {
     FinishPublishing(PublishResult),
     FinishSealing(Result<OutputEvent>),
     CompleteAllgather { generation: Generation, results: Vec<Vec<u8>> },
+    ProbeWrites(WriteProbe),
+    ForwardEvent(OutputEvent),
     RequestEpoch,
     ReportPublicationError(String),
     ReportPanic,
@@ -106,6 +110,7 @@ pub struct Server {
     file_locks: LockTable,
     other_jobs: OtherJobs,
     new_names: NewNames,
+    write_monitor: WriteMonitor,
     lease: Arc<Lease>,
     /// The requests that are not answered yet; each blocks one thread of a rank.
     calls: Vec<Call>,
@@ -145,6 +150,7 @@ impl Server {
             file_locks: LockTable::default(),
             other_jobs: OtherJobs::default(),
             new_names: NewNames::default(),
+            write_monitor: WriteMonitor::default(),
             lease: Arc::default(),
             calls: Vec::new(),
             lock_retry_delay: None,
@@ -186,6 +192,10 @@ impl Server {
             self.report_failure(result);
             self.timeline.iter().for_each(|it| self.other_jobs.remove_markers(&it.workspace));
             self.serve_calls();
+            self.write_monitor
+                .announce_file_use(&self.clients)
+                .into_iter()
+                .for_each(&self.on_event);
         }
     }
 
@@ -293,6 +303,7 @@ impl Server {
                 let timeline = self.timeline.insert(Timeline::new(&plan, ranks, workspace));
                 self.has_round_failed = false;
                 self.new_names = NewNames::default();
+                self.write_monitor = WriteMonitor::new(plan.generation);
                 self.remote_stagings = self.directory.list_remote_stagings()?;
                 let sender = self.sender.clone();
                 self.other_jobs = OtherJobs::start(&timeline.workspace, move || {
@@ -347,6 +358,10 @@ impl Server {
             (Command::AddSpoolDirectory(path), _) => self.unstaged_directories.add_spool(path),
             (Command::SetLease(lease), _) => self.lease = lease,
             (Command::SetCodeFiles(code_files), _) => self.code_files = code_files?,
+            (Command::ProbeWrites(probe), _) => {
+                self.write_monitor.answer_probe(probe, &self.clients, &self.directory, &self.sender)
+            }
+            (Command::ForwardEvent(event), _) => (self.on_event)(event),
             (Command::RequestEpoch, _) => (self.on_event)(OutputEvent::EpochRequested),
             (Command::ReportPublicationError(error), _) => {
                 (self.on_event)(OutputEvent::PublicationFailed(error))
@@ -388,6 +403,7 @@ impl Server {
                     self.code_files.save_list(&self.directory)?;
                 }
                 self.file_locks.record_seal(epoch, is_final);
+                self.write_monitor.record_seal();
                 timeline.request_seal(epoch, is_final, &mut self.clients)?;
             }
             (Command::Discard { epoch }, Some(timeline)) => timeline.abort_seal(epoch),

@@ -19,6 +19,7 @@ use respare_publisher::StdoutSink;
 use respare_publisher::directory::{OutputDirectory, generate_unique_name, get_staging_path};
 use respare_types::event::Outcome;
 use respare_types::ranks::{GenerationPlan, RankFailureKind};
+use respare_types::writes::{WriteProbe, WriteSample};
 use respare_types::{Epoch, Generation, JobId, Rank};
 use rustix::event::EventfdFlags;
 
@@ -62,6 +63,11 @@ pub enum OutputEvent {
     PublicationFailed(String),
     /// Another job waits until this one has published its files.
     EpochRequested,
+    /// The answer to [`OutputService::probe_writes`], or a default sample once a local rank uses a file.
+    WritesSampled {
+        generation: Generation,
+        sample: WriteSample,
+    },
     /// Asks for an allgather among the workers, answered through [`OutputService::get_allgather_callback`].
     Allgather {
         generation: Generation,
@@ -269,6 +275,10 @@ impl OutputService {
         self.sender
             .send(Command::AddClient { client_id: self.client_count, client: client.into() });
         Ok(stdout.into())
+    }
+
+    pub fn probe_writes(&self, probe: WriteProbe) {
+        self.sender.send(Command::ProbeWrites(probe));
     }
 
     /// Seals `epoch`, once every local rank has marked its cut or, if `is_final`, has exited.

@@ -17,6 +17,8 @@
 //! In the cases without logged blocks, the sealer compares the whole file. The agent only reads the
 //! rank's memory, which a snapshot may be reading too.
 
+mod cursor;
+
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::ops::Range;
@@ -24,6 +26,8 @@ use std::os::unix::fs::FileExt;
 
 use bytemuck::{Pod, Zeroable, bytes_of_mut, cast_slice_mut};
 use respare_output_client::open_files::list_file_mappings;
+
+pub use self::cursor::LogCursor;
 
 /// These constants and both structs are those of `writes/log.rs` in the preloaded library.
 const LOG_MAGIC: u64 = 0x676f_6c65_7469_7277;

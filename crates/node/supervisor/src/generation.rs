@@ -249,6 +249,7 @@ impl Worker {
                 self.start_killing(waits_for_finalized)
             }
             RankCommand::SendSignal(delivery) => self.queue_signal(delivery),
+            RankCommand::ProbeWrites(probe) => self.context.output.borrow().probe_writes(probe),
             RankCommand::HoldRanks { epoch, interval } => {
                 self.late_cuts.record_opening(epoch, interval);
                 self.checkpoints.sharing.checkpoint_interval = interval;

@@ -36,6 +36,9 @@ impl Worker {
             OutputEvent::Sealed { epoch, stall, record } => {
                 self.report_snapshot(epoch, stall, record)
             }
+            OutputEvent::WritesSampled { generation, sample } => {
+                self.context.emit_event(RankEvent::WritesSampled { generation, sample })
+            }
             OutputEvent::Published { .. }
             | OutputEvent::PublicationFailed(_)
             | OutputEvent::EpochRequested

@@ -130,11 +130,11 @@ impl Coordinator {
         // A newly saved step ends that outage, in which no further crash gets a rollback.
         let can_end_outage =
             state.has_restarted_without_network() && interval_time >= state.config.failure_timeout;
+        let is_due = is_requested || interval_time >= interval? || state.is_epoch_overdue;
         (is_requested
-            || interval_time >= interval?
             || can_end_outage
-            || state.is_epoch_overdue
-            || state.is_awaiting_pieces())
+            || state.is_awaiting_pieces()
+            || is_due && self.check_writes(view, run_time))
         .then_some(EpochPurpose::Periodic)
     }
 

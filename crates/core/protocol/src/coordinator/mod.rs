@@ -13,6 +13,7 @@ mod mounts;
 mod outages;
 mod overload;
 mod ports;
+mod postponement;
 mod progress;
 mod reconnection;
 mod recovery;
@@ -106,6 +107,7 @@ pub(crate) struct Coordinator {
     handover_timers: HandoverTimers,
     mount_timers: MountTimers,
     outage_timers: OutageTimers,
+    postponer: postponement::CutPostponer,
     recovery_timers: RecoveryTimers,
     request_timers: RequestTimers,
     speed_monitor: SpeedMonitor,
@@ -185,6 +187,7 @@ impl Coordinator {
             Self::decide_node_shortage,
             Self::decide_slow_node,
             Self::decide_epoch,
+            Self::decide_postponement,
         ];
         // A worker without its files reports false errors, and can have computed a wrong epoch.
         let count = if self.is_confirming_lost_mount(view.state) { 0 } else { decisions.len() };

@@ -99,6 +99,15 @@ impl JobState {
                 self.stripes[stripe as usize].is_degraded = false;
                 events.push(Event::RedundancyRestored { stripe });
             }
+            Entry::PostponeEpoch { generation, postponement }
+                if generation == self.generation && self.open.is_none() =>
+            {
+                self.postponement = Some(postponement);
+                events.push(Event::EpochPostponed {
+                    unsealed_bytes: postponement.unsealed_bytes,
+                    max_seconds: postponement.max_wait.as_secs_f64(),
+                });
+            }
             Entry::OpenEpoch { generation, purpose }
                 if generation == self.generation
                     && self.can_open_epoch()
@@ -229,6 +238,7 @@ impl JobState {
     pub(super) fn roll_back(&mut self, events: &mut Vec<Event>) {
         self.abort_epoch("the job rolled back", events);
         self.is_epoch_overdue = false;
+        self.postponement = None;
         self.generation.0 += 1;
         self.program_failure = None;
         self.recovery = Some(Recovery::default());

@@ -31,6 +31,7 @@ impl JobState {
     }
 
     pub(super) fn open_epoch(&mut self, purpose: EpochPurpose, events: &mut Vec<Event>) {
+        self.postponement = None;
         self.counters.last_epoch.0 += 1;
         let epoch = self.counters.last_epoch;
         let cut = (purpose == EpochPurpose::Final).then_some(Cut::Final);

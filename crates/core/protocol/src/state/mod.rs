@@ -90,6 +90,8 @@ pub struct JobState {
     pub outage: Option<Outage>,
     pub saved: Option<SavedEpoch>,
     pub open: Option<OpenEpoch>,
+    /// Present until the next epoch opens, or the job rolls back.
+    pub postponement: Option<Postponement>,
     /// The memory that every worker had for parity at the last cut.
     pub worker_free_bytes: u64,
     /// Whether a periodic epoch was aborted since the last commit or rollback.
@@ -159,6 +161,14 @@ pub struct OpenEpoch {
     pub transfer: TransferId,
     /// `None` until the workers have reported their call limits.
     pub cut: Option<Cut>,
+}
+
+/// Why the epoch that is due has not opened.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Postponement {
+    /// What a seal would have copied when the wait began.
+    pub unsealed_bytes: u64,
+    pub max_wait: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -242,6 +252,7 @@ impl JobState {
             outage: None,
             saved: None,
             open: None,
+            postponement: None,
             worker_free_bytes: u64::MAX,
             is_epoch_overdue: false,
             stop_requested: false,
@@ -382,12 +393,14 @@ impl JobState {
         match self.config.checkpoint_interval {
             CheckpointInterval::Never => None,
             CheckpointInterval::Fixed(interval) => Some(interval),
-            CheckpointInterval::Auto => {
-                let observed = run_time.checked_div(self.counters.failure_count);
-                let mean_time = self.config.mean_time_between_failures.or(observed);
-                Some(self.cost_history.choose_interval(mean_time))
-            }
+            CheckpointInterval::Auto => Some(
+                self.cost_history.choose_interval(self.estimate_time_between_failures(run_time)),
+            ),
         }
+    }
+
+    pub(crate) fn estimate_time_between_failures(&self, run_time: Duration) -> Option<Duration> {
+        self.config.mean_time_between_failures.or(run_time.checked_div(self.counters.failure_count))
     }
 
     /// Returns the outcome for `stripe`, which has also lost the nodes for which `is_lost` holds.

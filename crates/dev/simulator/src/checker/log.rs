@@ -202,6 +202,7 @@ impl Checker<'_> {
             let limit = 2 * interval.as_micros() as Time
                 + 10 * scenario.max_operation_time
                 + lead_time
+                + scenario.write_pattern.map_or(0, |pattern| pattern.get_max_delay())
                 + 2 * TIMEOUT;
             assert!(
                 elapsed <= limit,
@@ -254,6 +255,15 @@ impl Checker<'_> {
         let mark = match event {
             Event::CoordinatorElected { .. } => Mark::LeaderElected,
             Event::EpochAborted { .. } => Mark::EpochAborted,
+            Event::EpochPostponed { .. } => {
+                let pattern =
+                    self.scenario.write_pattern.expect("P5: an epoch without files is postponed");
+                assert!(
+                    pattern.get_max_delay() > TIMEOUT * 2,
+                    "P5: a slow history postpones an epoch"
+                );
+                Mark::EpochPostponed
+            }
             Event::NodeFenced { reason, .. } if reason.starts_with("broken link") => {
                 Mark::BrokenLinkFenced
             }

@@ -11,3 +11,4 @@ pub mod ranks;
 pub mod services;
 pub mod shard;
 pub mod supervisor;
+pub mod writes;

@@ -9,6 +9,7 @@ use respare_types::ranks::{
     CheckpointMode, Cut, FreeMemory, MessageCount, RankCommand, RankEvent, RankFailureKind,
     SnapshotSummary,
 };
+use respare_types::writes::WriteProbe;
 use respare_types::{Epoch, Incarnation, Rank, Step};
 
 use super::agent::get_host_index;
@@ -66,6 +67,7 @@ pub struct Supervisor {
     snapshot: Option<Snapshot>,
     /// The call up to which this generation's output belongs to saved epochs.
     saved_call: u64,
+    sealed_step: Option<u64>,
     /// With the time at which each one ends.
     publications: VecDeque<(Epoch, WorkerContent, Time)>,
 }
@@ -91,6 +93,8 @@ impl Supervisor {
                 (self.is_first_call_held, self.saved_call) = (plan.hold_first_call, 0);
                 let previous = self.ranks.replace(Ranks::new(context.scenario, plan, context.now));
                 self.events.extend(previous.map(|_| RankEvent::Progressing));
+                self.sealed_step = None;
+                self.report_writes(context, None);
             }
             RankCommand::Restore { generation, shard } => {
                 let ranks = self.ranks.as_mut().expect("contract: Restore without ranks");
@@ -107,6 +111,7 @@ impl Supervisor {
                 }
             }
             RankCommand::MinimizeMemory { .. } => {}
+            RankCommand::ProbeWrites(probe) => self.report_writes(context, Some(probe)),
             RankCommand::KillRanks { .. } => {
                 assert!(self.snapshot.is_none(), "contract: KillRanks during an epoch");
                 let ranks = self.ranks.as_mut().expect("contract: KillRanks without ranks");
@@ -170,6 +175,17 @@ impl Supervisor {
         }
     }
 
+    fn report_writes(&mut self, context: &Context, probe: Option<WriteProbe>) {
+        let Some(pattern) = context.scenario.write_pattern else { return };
+        let ranks = self.ranks.as_ref().expect("contract: ProbeWrites without ranks");
+        let step = ranks.first_step + ranks.get_call_limit();
+        let steps = self.sealed_step.unwrap_or(ranks.first_step).min(step)..step;
+        let sample =
+            probe.map(|probe| pattern.create_sample(&context.scenario.program, steps, probe));
+        let (generation, sample) = (ranks.plan.generation, sample.unwrap_or_default());
+        self.events.push(RankEvent::WritesSampled { generation, sample });
+    }
+
     fn take_snapshot(&mut self, epoch: Epoch, cut: Cut) {
         let ranks = self.ranks.as_ref().expect("contract: TakeSnapshot without ranks");
         let held = self.snapshot.as_ref().map(|snapshot| (snapshot.epoch, snapshot.cut));
@@ -224,6 +240,7 @@ impl Supervisor {
                     && !(snapshot.is_blocking() && ranks.is_any_in(&[Stage::Dead])) =>
             {
                 let content = ranks.capture_content(self.saved_call, call);
+                self.sealed_step = Some(content.step);
                 let shard = content.encode_shard();
                 checker.shards.record_shard(self.incarnation, epoch, None, &shard);
                 context.record_mark(Mark::SnapshotReady, host);

@@ -23,6 +23,7 @@ pub struct Status {
     pub generation: Generation,
     pub coordinator: Option<NodeId>,
     pub saved: Option<SavedStatus>,
+    pub postponed: Option<PostponementStatus>,
     pub saved_epoch_count: u64,
     pub rollback_count: u32,
     pub fenced_node_count: usize,
@@ -51,6 +52,19 @@ impl WaitStatus {
             format!("the job stops in {}", format_time(seconds))
         });
         format!("for {} ({} so far; {limit})", self.reason, format_time(self.elapsed_seconds))
+    }
+}
+
+#[derive(Serialize)]
+pub struct PostponementStatus {
+    pub unsealed_bytes: u64,
+    pub max_seconds: u64,
+}
+
+impl PostponementStatus {
+    fn format_line(&self) -> String {
+        let limit = humantime::format_duration(Duration::from_secs(self.max_seconds));
+        format!("the next epoch waits for the end of a large write, for at most {limit}")
     }
 }
 
@@ -151,6 +165,10 @@ impl Status {
                 stall_seconds: saved.statistics.stall.as_secs_f64(),
                 save_seconds: saved.statistics.save_time.as_secs_f64(),
             }),
+            postponed: state.postponement.map(|postponement| PostponementStatus {
+                unsealed_bytes: postponement.unsealed_bytes,
+                max_seconds: postponement.max_wait.as_secs(),
+            }),
             saved_epoch_count: state.counters.saved_epoch_count,
             rollback_count: state.counters.failure_count,
             fenced_node_count: state.fenced.len(),
@@ -242,8 +260,12 @@ impl Status {
             ]
         });
         let waiting = self.waiting.as_ref().map(|wait| ("Waiting", wait.format_line()));
-        let summary =
-            summary.into_iter().chain(waiting).map(|(name, value)| vec![name.to_owned(), value]);
+        let postponed = self.postponed.as_ref().map(|it| ("Postponed", it.format_line()));
+        let summary = summary
+            .into_iter()
+            .chain(waiting)
+            .chain(postponed)
+            .map(|(name, value)| vec![name.to_owned(), value]);
         let header = [
             "Node",
             "Role",

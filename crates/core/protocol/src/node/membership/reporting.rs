@@ -26,6 +26,7 @@ impl<S: Clone> Membership<S> {
         }
         if state.phase == Phase::Running && self.output_token.is_some() {
             self.participant.issue_commands(context, state);
+            self.participant.forward_write_probe(context, self.queries.write_probe);
             self.services.issue_commands(context, state, self.queries);
         } else if state.phase == Phase::Running && state.members[&own].role == Role::Parity {
             // Parity needs no file system, and no epoch opens before its repair.

@@ -107,6 +107,7 @@ pub(super) struct Participant<S> {
     requested_publication: Option<Epoch>,
     published: Option<Epoch>,
     publication_error: Option<String>,
+    last_write_probe: respare_types::writes::ProbeId,
 }
 
 impl<S> Default for Participant<S> {
@@ -142,6 +143,7 @@ impl<S> Default for Participant<S> {
             requested_publication: None,
             published: None,
             publication_error: None,
+            last_write_probe: Default::default(),
         }
     }
 }

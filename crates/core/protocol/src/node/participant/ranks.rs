@@ -6,6 +6,7 @@ use respare_types::event::{Event, OutageCause};
 use respare_types::ranks::{
     GenerationPlan, RankCommand, RankEvent, RankFailure, RankFailureKind, ResumePoint,
 };
+use respare_types::writes::WriteProbe;
 use respare_types::{Epoch, Rank};
 
 use super::{Participant, Snapshot, SnapshotStage};
@@ -171,6 +172,15 @@ impl<S: Clone> Participant<S> {
         }
     }
 
+    pub fn forward_write_probe(&mut self, context: &mut Context<S>, probe: Option<WriteProbe>) {
+        if let Some(probe) = probe.filter(|probe| probe.id > self.last_write_probe)
+            && self.ranks.as_ref().is_some_and(|ranks| ranks.write_sample.is_some())
+        {
+            self.last_write_probe = probe.id;
+            context.push_action(Action::Rank(RankCommand::ProbeWrites(probe)));
+        }
+    }
+
     pub(super) fn start_snapshot(
         &mut self,
         context: &mut Context<S>,
@@ -228,6 +238,13 @@ impl<S: Clone> Participant<S> {
             }
             (RankEvent::Computing { generation }, Some(ranks), _) => {
                 ranks.is_computing |= current_generation == Some(generation)
+            }
+            // The answer to a test can follow that to a later probe.
+            (RankEvent::WritesSampled { generation, sample }, Some(ranks), _)
+                if ranks.generation == generation
+                    && ranks.write_sample.is_none_or(|last| last.probe_id < sample.probe_id) =>
+            {
+                ranks.write_sample = Some(sample)
             }
             (RankEvent::Finalizing { generation }, Some(ranks), _) => {
                 ranks.is_finalizing |= current_generation == Some(generation)
