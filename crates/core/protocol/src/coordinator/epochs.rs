@@ -130,9 +130,10 @@ impl Coordinator {
         // A newly saved step ends that outage, in which no further crash gets a rollback.
         let can_end_outage =
             state.has_restarted_without_network() && interval_time >= state.config.failure_timeout;
-        let is_due = is_requested || interval_time >= interval? || state.is_epoch_overdue;
+        let is_due = is_requested || interval_time >= interval?;
         (is_requested
             || can_end_outage
+            || state.is_epoch_overdue
             || state.is_awaiting_pieces()
             || is_due && self.check_writes(view, run_time))
         .then_some(EpochPurpose::Periodic)
