@@ -87,6 +87,7 @@ pub mod shared_log;
 mod spool;
 pub mod stdout_publisher;
 mod time_reset;
+pub mod unsealed_files;
 mod version_content;
 mod versions;
 pub mod voter_addresses;

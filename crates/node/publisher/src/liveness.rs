@@ -244,6 +244,24 @@ fn is_job_dead(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<boo
     Ok(!has_live_voters(path, job_id) || has_job_ended(path, job_id))
 }
 
+/// Returns whether no agent of `job_id` holds its lock, and two heartbeats are missing. It answers sooner
+/// than [`has_live_agents`], and is only good for a message.
+pub(crate) fn is_probably_killed(path: &Path, job_id: JobId) -> Result<bool> {
+    let lock_path = get_lock_path(path, job_id);
+    let file = open_for_reading(&lock_path).tolerate(ErrorKind::NotFound);
+    let Some(file) = file.context("open", &lock_path)? else { return Ok(false) };
+    match find_lock(&file, &LOCK_RANGE) {
+        Ok(Some(_)) => return Ok(false),
+        Ok(None) if !is_shareable(path)? => return Ok(true),
+        _ => {}
+    }
+    let read_time = || Ok(find_metadata(&lock_path)?.and_then(|file| file.modified().ok()));
+    let last_time = read_time()?;
+    let age = last_time.and_then(|time| time.elapsed().ok()).unwrap_or_default();
+    thread::sleep((2 * HEARTBEAT_INTERVAL).saturating_sub(age));
+    read_time().map(|time| time == last_time)
+}
+
 /// Returns whether an agent of `job_id` shows that it is alive, and stays so for `exit_timeout`.
 pub fn has_live_agents(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<bool> {
     Ok(find_metadata(&get_lock_path(path, job_id))?.is_some()

@@ -18,6 +18,7 @@ use respare_publisher::error::{IoTolerance, is_disk_full, is_outage_error};
 pub use respare_publisher::liveness::AGENT_EXIT_TIMEOUT;
 use respare_publisher::liveness::{has_live_agents, release_killed_job};
 use respare_publisher::publication_marker::check_publication_markers;
+use respare_publisher::unsealed_files::describe_unsealed_files;
 use respare_publisher::{OutputError, check_output_directory, complete_last_publication};
 use respare_types::JobId;
 use rustix::process::geteuid;
@@ -59,6 +60,14 @@ impl JobOptions {
                 )
             })
         })?;
+        for path in &paths {
+            match describe_unsealed_files(path) {
+                Ok(warning) => {
+                    warning.iter().for_each(|it| print_diagnostic(&format!("WARNING: {it}")))
+                }
+                Err(error) => tracing::debug!("{error}"),
+            }
+        }
         Ok(check_publication_markers(&launch_directory, has_other_owner)?)
     }
 
