@@ -26,6 +26,8 @@ const MIN_UNSEALED_BYTES: u64 = 32 << 20;
 /// A write continues while each window adds this much, and this part of the file system's rate.
 const MIN_GROWTH_BYTES: u64 = 1 << 20;
 const GROWTH_DIVISOR: u64 = 4;
+/// A window lasts at least this part of the wait, so that a short pause does not end a long write.
+const WINDOW_DIVISOR: u32 = 16;
 const PROBES_PER_WINDOW: u32 = 5;
 /// A test of the rate writes this part of a window's growth, within the two limits per worker.
 const TEST_DIVISOR: u64 = 4;
@@ -49,7 +51,7 @@ enum Verdict {
 struct DueEpoch {
     /// The current generation and the previous epoch.
     key: (Generation, Epoch),
-    /// Also the length of the window in which the growth is measured.
+    /// Also the least length of a window in which the growth is measured.
     long_copy_time: Duration,
     max_wait: Duration,
     /// An upper limit on the duration of the previous epoch's seal, if that was saved.
@@ -127,7 +129,8 @@ impl CutPostponer {
         {
             wait.is_answered = true;
             if let Some(test_bytes) = probe.test_bytes {
-                let rate = sum_tested_rates(samples, probe.id, compute_rate(test_bytes, probe_age));
+                let rate =
+                    combine_tested_rates(samples, probe.id, compute_rate(test_bytes, probe_age));
                 wait.tested_rate = Some((rate, now - wait.started_at));
             }
             self.evaluate_samples(term, due, &mut wait, samples, now);
@@ -180,7 +183,9 @@ impl CutPostponer {
         let unsealed_bytes = combine_counts(|sample| sample.open).estimate_bytes();
         wait.unsealed_bytes = unsealed_bytes;
         let (window_start, window_total) = *wait.window.get_or_insert((now, total));
-        let window_growth = (now - window_start >= due.long_copy_time).then(|| {
+        let age = now - wait.started_at;
+        let window_time = due.long_copy_time.max(age / WINDOW_DIVISOR);
+        let window_growth = (now - window_start >= window_time).then(|| {
             let growth_bytes = total.estimate_growth_since(window_total);
             wait.growth_rate = compute_rate(growth_bytes, now - window_start);
             wait.window = Some((now, total));
@@ -197,7 +202,6 @@ impl CutPostponer {
             (wait.verdict, self.is_exhausted) = (Verdict::Open, false);
             return;
         }
-        let age = now - wait.started_at;
         if wait.tested_rate.is_some() {
             wait.verdict = match self.is_exhausted {
                 true => Verdict::Open,
@@ -221,14 +225,14 @@ impl CutPostponer {
     }
 }
 
-/// A writer that has not finished its test has at most `pending_rate`. Without any result, as on a full
-/// disk, the rate is unlimited, so that nothing is postponed.
-fn sum_tested_rates(samples: &[WriteSample], probe_id: ProbeId, pending_rate: u64) -> u64 {
+/// Returns the bytes of all tests over the time of the slowest. A writer that has not finished has at most
+/// `pending_rate`. Without any result, as on a full disk, the rate is unlimited, so that nothing is postponed.
+fn combine_tested_rates(samples: &[WriteSample], probe_id: ProbeId, pending_rate: u64) -> u64 {
     let rates = samples.iter().filter_map(|sample| match sample.probe_id == probe_id {
         true => sample.test_bytes_per_second,
         false => sample.is_writer().then_some(pending_rate),
     });
-    rates.reduce(u64::saturating_add).unwrap_or(u64::MAX)
+    rates.clone().min().map_or(u64::MAX, |rate| rate.saturating_mul(rates.count() as u64))
 }
 
 impl DueEpoch {

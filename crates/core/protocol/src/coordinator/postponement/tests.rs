@@ -72,7 +72,7 @@ fn epoch_opens_when_the_restart_is_closed() {
 #[test]
 fn epoch_opens_when_a_restart_that_stays_open_stops_growing() {
     let (seconds, is_postponed) = measure_first_wait(|seconds| write_endlessly(seconds.min(100.0)));
-    assert!(is_postponed && (100..=111).contains(&seconds), "{seconds} s");
+    assert!(is_postponed && (100..=115).contains(&seconds), "{seconds} s");
 }
 
 #[test]
