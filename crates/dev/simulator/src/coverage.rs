@@ -95,6 +95,8 @@ pub enum Mark {
     LaunchWithLearnersCancelled,
     MemberRelocated,
     EpochPostponed,
+    LongTransferCompleted,
+    SaveAbandonedAtProgramEnd,
     /// An open bug; see journal/bugs/write-errors-of-site-fence-healthy-worker.md.
     HealthyWriterReplaced,
     // Those of `Focus::Outages`.
