@@ -119,6 +119,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 
 ## Output: publication and stdout
 
+- [Postponing the cut during a large write](postponed-cut.md)
 - [Publishing in the program's order](publication-order.md)
 - [Publishing where the program wrote, however it ends](publishing-in-place.md)
 - [Publishing the versions between two seals](publishing-versions.md)

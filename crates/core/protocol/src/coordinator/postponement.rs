@@ -182,13 +182,15 @@ impl CutPostponer {
         let total = combine_counts(|sample| sample.total);
         let unsealed_bytes = combine_counts(|sample| sample.open).estimate_bytes();
         wait.unsealed_bytes = unsealed_bytes;
-        let (window_start, window_total) = *wait.window.get_or_insert((now, total));
+        // A worker takes its sample before its test.
+        let sampled_at = wait.probed_at;
+        let (window_start, window_total) = *wait.window.get_or_insert((sampled_at, total));
         let age = now - wait.started_at;
         let window_time = due.long_copy_time.max(age / WINDOW_DIVISOR);
-        let window_growth = (now - window_start >= window_time).then(|| {
+        let window_growth = (sampled_at - window_start >= window_time).then(|| {
             let growth_bytes = total.estimate_growth_since(window_total);
-            wait.growth_rate = compute_rate(growth_bytes, now - window_start);
-            wait.window = Some((now, total));
+            wait.growth_rate = compute_rate(growth_bytes, sampled_at - window_start);
+            wait.window = Some((sampled_at, total));
             growth_bytes
         });
         let is_within_rate = |(rate, _)| {
@@ -199,6 +201,9 @@ impl CutPostponer {
             || window_growth.is_some_and(|bytes| bytes < MIN_GROWTH_BYTES)
             || wait.tested_rate.is_some_and(is_within_rate)
         {
+            if unsealed_bytes >= MIN_UNSEALED_BYTES {
+                tracing::debug!(unsealed_bytes, wait.growth_rate, ?wait.tested_rate, "no large write");
+            }
             (wait.verdict, self.is_exhausted) = (Verdict::Open, false);
             return;
         }

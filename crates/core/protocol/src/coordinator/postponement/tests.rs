@@ -2,6 +2,8 @@ use super::*;
 
 const GIGABYTE: u64 = 1_000_000_000;
 const RATE: u64 = 2 * GIGABYTE;
+/// Longer than a window.
+const TEST_TIME: Duration = Duration::from_secs(6);
 const MAX_WAIT_SECONDS: u64 = 600;
 
 /// The open and the total bytes that one worker has written a number of seconds after the epoch became due.
@@ -22,20 +24,26 @@ fn measure_wait(
             .filter(|it| !it.is_zero()),
     };
     let (mut sample, mut is_postponed) = (WriteSample::default(), false);
+    let mut pending_answer = None;
     for elapsed in (0..).map(|tick| tick * Duration::from_millis(100)) {
         match postponer.decide_wait(1, due, &[sample], elapsed) {
             Verdict::Open => return (elapsed.as_secs(), is_postponed),
             verdict => is_postponed |= verdict != Verdict::Undecided,
         }
         let probe = postponer.probe.unwrap();
-        if let Some((open, total)) =
-            pattern(elapsed.as_secs_f64()).filter(|_| sample.probe_id != probe.id)
+        if let Some((open, total)) = pattern(elapsed.as_secs_f64())
+            .filter(|_| sample.probe_id != probe.id && pending_answer.is_none())
         {
             let [open, total] = [open, total]
                 .map(|written_bytes| WriteCounts { written_bytes, extension_bytes: 0 });
             let test_bytes_per_second = probe.test_bytes.map(|_| RATE);
-            sample = WriteSample { probe_id: probe.id, open, total, test_bytes_per_second };
+            let delay = probe.test_bytes.map_or(Duration::ZERO, |_| TEST_TIME);
+            pending_answer = Some((
+                elapsed + delay,
+                WriteSample { probe_id: probe.id, open, total, test_bytes_per_second },
+            ));
         }
+        sample = pending_answer.take_if(|(time, _)| *time <= elapsed).map_or(sample, |it| it.1);
     }
     unreachable!("the range is endless")
 }
@@ -83,9 +91,9 @@ fn server_without_a_pause_is_cut_just_after_a_close() {
 }
 
 #[test]
-fn slow_history_waits_for_one_window_until_a_seal_has_been_short() {
+fn slow_history_waits_for_a_window_and_a_test_until_a_seal_has_been_short() {
     let mut postponer = CutPostponer::default();
-    assert_eq!(measure_wait(&mut postponer, 99, write_slow_history), (5, false));
+    assert_eq!(measure_wait(&mut postponer, 99, write_slow_history), (11, false));
     assert_eq!(measure_wait(&mut postponer, 100, write_slow_history), (0, false));
 }
 
@@ -93,7 +101,7 @@ fn slow_history_waits_for_one_window_until_a_seal_has_been_short() {
 fn write_that_outlasts_the_bound_postpones_one_epoch() {
     let mut postponer = CutPostponer::default();
     assert_eq!(measure_wait(&mut postponer, 1, write_endlessly), (MAX_WAIT_SECONDS, true));
-    assert_eq!(measure_wait(&mut postponer, 2, write_endlessly), (5, false));
+    assert_eq!(measure_wait(&mut postponer, 2, write_endlessly), (11, false));
     assert_eq!(measure_wait(&mut postponer, 3, |_| Some((0, 0))), (0, false));
     assert_eq!(measure_wait(&mut postponer, 4, write_endlessly), (MAX_WAIT_SECONDS, true));
 }
@@ -103,5 +111,5 @@ fn silent_worker_ends_the_wait() {
     assert_eq!(measure_first_wait(|_| None), (10, false));
     let pattern: Pattern = |seconds| write_endlessly(seconds).filter(|_| seconds < 50.0);
     let (seconds, _) = measure_first_wait(pattern);
-    assert!((50..=75).contains(&seconds), "{seconds} s");
+    assert!((50..=85).contains(&seconds), "{seconds} s");
 }
