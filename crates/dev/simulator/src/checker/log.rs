@@ -11,6 +11,7 @@ use super::launches::{check_take_over, has_waiting_launch};
 use super::neighbors::{check_relocation, was_relocated};
 use crate::model::agent::{Host, get_host_index};
 use crate::model::program::Defect;
+use crate::model::writes::WritePattern;
 use crate::simulation::Context;
 use crate::{HostIndex, Mark, TIMEOUT, Time};
 
@@ -265,8 +266,9 @@ impl Checker<'_> {
             Event::EpochPostponed { .. } => {
                 let pattern =
                     self.scenario.write_pattern.expect("P5: an epoch without files is postponed");
+                // A worker that is silent during its test looks like a slow file system.
                 assert!(
-                    pattern.get_max_delay() > TIMEOUT * 2,
+                    !matches!(pattern, WritePattern::History) || self.faulted_at.is_some(),
                     "P5: a slow history postpones an epoch"
                 );
                 Mark::EpochPostponed
