@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::admin::{AdminRequest, AdminResponse};
 
+#[allow(clippy::large_enum_variant, reason = "nearly every value is an `Input`")]
 pub(crate) enum Received {
     /// A network port of this host has its link again.
     PortRestored,
