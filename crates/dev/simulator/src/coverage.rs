@@ -94,6 +94,7 @@ pub enum Mark {
     TakenOverWithoutParityNode,
     LaunchWithLearnersCancelled,
     MemberRelocated,
+    EpochPostponed,
     LongTransferCompleted,
     SaveAbandonedAtProgramEnd,
     /// An open bug; see journal/bugs/write-errors-of-site-fence-healthy-worker.md.
