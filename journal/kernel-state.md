@@ -51,7 +51,7 @@ absence. A surviving agent removes what the lost generation created.
 
 | State | Choice | Alternative |
 |---|---|---|
-| Monotonic and CPU clocks | Continue from the cut, like the saved timers. A wait's converted deadline is in thread-local storage, and a restore expires it. | Adding the elapsed calendar time would fire watchdogs. |
+| Monotonic and CPU clocks | Continue from the cut, like the saved timers. A wait's converted deadline is in thread-local storage, and a restore expires it. | Adding the elapsed calendar time would fire watchdogs. [Later reversed](bugs/wall-clock-budget-overruns-time-limit.md) for the monotonic clocks. |
 | Owners of recursive mutexes and write locks | Each thread lists the locks that it holds, and a restore rewrites their owner. | Keeping the old id in `struct pthread` costs nothing per lock, but sends stale ids to the kernel from a dozen functions. |
 | `getpid` | Constant, since file names contain it. | The real id silently splits `scratch.PID`. |
 | Inode numbers | Constant while a file is open. | None was planned. SQLite refused to write a "moved" database after a restore; libgfortran's `INQUIRE` and HDF5 compare the same numbers. |

@@ -96,6 +96,16 @@ pub(crate) fn merge_preload_lists(initial_list: &CStr, current_list: &CStr) -> O
     CString::new([b"LD_PRELOAD=".into(), paths.collect::<Vec<_>>().join(&b' ')].concat()).ok()
 }
 
+/// Returns whether the variable `name` is `on`. Ends the job if it is neither that, `off` nor unset.
+pub fn is_switch_on(name: &str) -> bool {
+    let value = std::env::var_os(name).unwrap_or_default();
+    match &*value.to_string_lossy().to_lowercase() {
+        "on" | "1" | "y" | "yes" | "true" => true,
+        "" | "off" | "0" | "n" | "no" | "false" => false,
+        _ => crate::fail_unsupported(&format!("has {name}={value:?}; expected on or off")),
+    }
+}
+
 pub(crate) fn is_started_by_agent() -> bool {
     find_initial_value(SOCKET).is_some()
 }

@@ -42,8 +42,9 @@ pub use cut::{
     decline_requested_cut, enter_world_collective, is_cut_requested, is_next_cut_awaited,
     record_operation, report_waiting, take_requested_cut,
 };
+pub use environment::is_switch_on;
 pub use forced_cut::get_late_cut_state;
-pub use interpose::read_host_time;
+pub use interpose::{get_recovery_nanoseconds, read_host_time};
 pub use lower::{call_lower, call_upper, find_lower_symbol, report_input};
 pub use process::{
     fail_generation, fail_restore, fail_unsupported, finish_mpi, finish_process,

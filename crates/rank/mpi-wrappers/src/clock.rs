@@ -1,10 +1,11 @@
-//! `MPI_Wtime`, which continues after a restore from where it was saved.
+//! The clock of the wrappers' timeouts, which continues after a restore from where it was saved, and
+//! `MPI_Wtime`, which adds the time that rollbacks have cost.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use respare_image::{CriticalSection, call_lower};
+use respare_image::{CriticalSection, call_lower, get_recovery_nanoseconds};
 
 use crate::call::Call;
 use crate::function::Function;
@@ -38,7 +39,8 @@ pub fn read_clock() -> Duration {
 }
 
 pub fn get_time(_: Call) -> f64 {
-    read_nanoseconds() as f64 / 1e9
+    let _section = CriticalSection::enter();
+    (read_nanoseconds() + get_recovery_nanoseconds() as u64) as f64 / 1e9
 }
 
 pub fn get_resolution(_: Call) -> f64 {

@@ -48,17 +48,6 @@ const MONITOR_VARIABLE: &str = "FI_MR_CACHE_MONITOR";
 /// The tested ways in which libfabric notices unmappings. The first replaces any other.
 const TESTED_MONITORS: [&str; 3] = ["memhooks", "userfaultfd", "disabled"];
 
-fn is_cache_requested() -> bool {
-    let value = std::env::var_os(CACHE_SWITCH).unwrap_or_default();
-    match &*value.to_string_lossy().to_lowercase() {
-        "on" | "1" | "y" | "yes" | "true" => true,
-        "" | "off" | "0" | "n" | "no" | "false" => false,
-        _ => respare_image::fail_unsupported(&format!(
-            "has {CACHE_SWITCH}={value:?}; expected on or off"
-        )),
-    }
-}
-
 /// Open MPI's component `individual` has no shared file pointer to save, and keeps written data in files of its own.
 /// Returns `OMPI_MCA_sharedfp` without it, if that variable requests it.
 fn exclude_individual_pointers() -> Option<(String, String)> {
@@ -75,7 +64,7 @@ pub(crate) fn list_required_variables() -> Vec<(String, String)> {
     let tested_monitor = TESTED_MONITORS.into_iter().find(|name| *name == monitor);
     let monitor_variable = [(MONITOR_VARIABLE, tested_monitor.unwrap_or(TESTED_MONITORS[0]))];
     let cache_variables =
-        if is_cache_requested() { &monitor_variable } else { DISABLED_CACHE_VARIABLES };
+        if respare_image::is_switch_on(CACHE_SWITCH) { &monitor_variable } else { DISABLED_CACHE_VARIABLES };
     let variables = REQUIRED_VARIABLES.iter().chain(cache_variables);
     variables
         .map(|&(name, value)| (name.into(), value.into()))

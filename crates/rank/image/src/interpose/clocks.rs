@@ -1,7 +1,8 @@
 //! Clocks that count from the start of a host or a process. After a restore each continues from its
-//! value at the cut, as the saved timers do.
+//! value at the cut, to which those of elapsed time add the [`recovery_time`].
 
 mod child_usage;
+mod recovery_time;
 
 use std::ffi::c_int;
 use std::sync::atomic::AtomicI64;
@@ -14,6 +15,7 @@ use respare_interpose::NextFunction;
 use respare_rank_ipc::MonotonicTime;
 
 pub use self::child_usage::add_child_usage;
+pub use self::recovery_time::{get_recovery_nanoseconds, read_pause_switch};
 use super::{get_record, read_adjusted};
 
 pub const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
@@ -42,6 +44,10 @@ impl Offset {
 
     fn restore(&self, kernel_value: i64) {
         self.current.store(self.saved_value.load(Relaxed) - kernel_value, Relaxed);
+    }
+
+    fn advance(&self, amount: i64) {
+        self.current.fetch_add(amount, Relaxed);
     }
 }
 
@@ -125,6 +131,8 @@ const PROCESS_CLOCKS: [clockid_t; 5] = [
     libc::CLOCK_BOOTTIME,
     libc::CLOCK_PROCESS_CPUTIME_ID,
 ];
+/// This many of `PROCESS_CLOCKS` measure elapsed time.
+const ELAPSED_CLOCK_COUNT: usize = PROCESS_CLOCKS.len() - 1;
 
 pub fn convert_timespec(time: timespec) -> i64 {
     time.tv_sec.saturating_mul(NANOSECONDS_PER_SECOND).saturating_add(time.tv_nsec)
@@ -142,7 +150,7 @@ pub fn create_timespec(nanoseconds: i64) -> timespec {
     timespec { tv_sec, tv_nsec }
 }
 
-fn read_kernel_clock(clock: clockid_t) -> i64 {
+pub fn read_kernel_clock(clock: clockid_t) -> i64 {
     let mut time = create_timespec(0);
     // SAFETY: the kernel writes only to `time`.
     unsafe { invoke(libc::SYS_clock_gettime, [clock as usize, &raw mut time as usize]) };
@@ -167,6 +175,22 @@ pub fn read_clock(clock: clockid_t) -> i64 {
     // SAFETY: the call writes only to `time`.
     unsafe { read_application_time(clock, pointer, || next(clock, pointer)) };
     convert_timespec(time)
+}
+
+/// Returns the monotonic time without the [`recovery_time`].
+pub fn read_timeout_clock() -> i64 {
+    // A cut can come between the two reads.
+    loop {
+        let recovery_nanoseconds = get_recovery_nanoseconds();
+        let nanoseconds = read_clock(libc::CLOCK_MONOTONIC);
+        if recovery_nanoseconds == get_recovery_nanoseconds() {
+            return nanoseconds - recovery_nanoseconds;
+        }
+    }
+}
+
+pub fn is_elapsed_time_clock(clock: clockid_t) -> bool {
+    PROCESS_CLOCKS[..ELAPSED_CLOCK_COUNT].contains(&clock)
 }
 
 /// Returns the time that the agent can compare with its own.
@@ -195,11 +219,15 @@ fn visit_process_clocks(action: fn(&Offset, i64)) {
 
 pub fn save_process_clocks() {
     visit_process_clocks(Offset::save);
+    recovery_time::record_cut();
     child_usage::save_usages();
 }
 
 pub fn restore_process_clocks() {
     visit_process_clocks(Offset::restore);
+    let nanoseconds = recovery_time::record_restore();
+    CLOCK_OFFSETS[..ELAPSED_CLOCK_COUNT].iter().for_each(|offset| offset.advance(nanoseconds));
+    TICKS_OFFSET.advance(nanoseconds / TICK_NANOSECONDS);
     child_usage::restore_usages();
 }
 
@@ -208,7 +236,7 @@ pub extern "C" fn reset_cpu_clocks() {
     child_usage::forget_usages();
     let thread = &get_record().cpu_clock;
     let usages = [&OWN_USAGE, &CHILDREN_USAGE, &thread.usage].into_iter();
-    let totals = [&CLOCK_OFFSETS[PROCESS_CLOCKS.len() - 1], &thread.total];
+    let totals = [&CLOCK_OFFSETS[ELAPSED_CLOCK_COUNT], &thread.total];
     usages.clone().for_each(|usage| usage.max_resident_kibibytes.store(0, Relaxed));
     for offset in usages.flat_map(|usage| &usage.offsets).chain(totals) {
         offset.current.store(0, Relaxed);

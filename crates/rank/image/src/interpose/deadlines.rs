@@ -1,25 +1,57 @@
 //! Absolute timeouts on the monotonic clocks, whose values differ between the application and the
-//! kernel after a restore.
+//! kernel after a restore. A deadline that a thread has waited for at the cut is postponed by the
+//! time that the rollback has cost.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 
 use libc::{clockid_t, itimerspec, timespec};
 
-use super::clocks::{NANOSECONDS_PER_SECOND, convert_timespec, create_timespec, get_offset};
+use super::clocks::{
+    NANOSECONDS_PER_SECOND, convert_timespec, create_timespec, get_offset, get_recovery_nanoseconds,
+    is_elapsed_time_clock, read_kernel_clock,
+};
 use super::{get_record, get_restore_count};
 use crate::CriticalSection;
 
 /// No host is up for 31 years, and `CLOCK_REALTIME` passed this value in 2001.
 const MAX_UPTIME_SECONDS: i64 = 1_000_000_000;
 
-/// The deadline of the thread's current wait. The kernel reads it again when the wait continues.
-pub struct HostDeadline(Cell<timespec>);
+/// The deadline of the thread's latest wait.
+pub struct Deadline {
+    /// On the kernel's clock. The kernel reads it again when the wait continues.
+    host_time: Cell<timespec>,
+    clock: Cell<clockid_t>,
+    remaining_nanoseconds_at_cut: Cell<i64>,
+    application_nanoseconds: Cell<i64>,
+    /// [`get_recovery_nanoseconds`] when the thread first waited for `application_nanoseconds`.
+    initial_recovery_nanoseconds: Cell<i64>,
+}
 
-impl HostDeadline {
-    /// Ends a wait whose deadline belongs to the clock of the previous host.
-    pub fn expire(&self) {
-        self.0.set(create_timespec(0));
+impl Deadline {
+    pub fn save(&self) {
+        let now = read_kernel_clock(self.clock.get());
+        self.remaining_nanoseconds_at_cut.set(convert_timespec(self.host_time.get()) - now);
+    }
+
+    /// Moves the deadline to the clock of the new host.
+    pub fn restore(&self) {
+        let now = read_kernel_clock(self.clock.get());
+        self.host_time.set(create_timespec(now + self.remaining_nanoseconds_at_cut.get()));
+    }
+
+    /// Returns the clock and the host time that it replaces. A wait that is repeated after an
+    /// interruption or a spurious wakeup has the same `value`, and keeps its postponement.
+    fn replace(&self, clock: clockid_t, value: timespec) -> (clockid_t, timespec) {
+        let nanoseconds = convert_timespec(value);
+        if self.application_nanoseconds.replace(nanoseconds) != nanoseconds
+            || !is_elapsed_time_clock(clock)
+        {
+            self.initial_recovery_nanoseconds.set(get_recovery_nanoseconds());
+        }
+        let postponement = get_recovery_nanoseconds() - self.initial_recovery_nanoseconds.get();
+        let host_time = convert_to_host(clock, create_timespec(nanoseconds + postponement));
+        (self.clock.replace(clock), self.host_time.replace(host_time))
     }
 }
 
@@ -44,18 +76,18 @@ pub unsafe fn wait_once<R>(
     let Some(&value) = unsafe { deadline.as_ref() }.filter(|value| is_monotonic(value)) else {
         return (wait(deadline), false);
     };
-    let slot = &get_record().deadline.0;
+    let slot = &get_record().deadline;
     let section = CriticalSection::enter();
     // A signal handler can wait while the thread that it has interrupted does.
-    let outer_deadline = slot.replace(convert_to_host(clock, value));
+    let (outer_clock, outer_time) = slot.replace(clock, value);
     let restore_count = get_restore_count();
     drop(section);
-    let result = wait(slot.as_ptr());
+    let result = wait(slot.host_time.as_ptr());
     let _section = CriticalSection::enter();
     let is_restored = get_restore_count() != restore_count;
-    if !is_restored {
-        slot.set(outer_deadline);
-    }
+    slot.clock.set(outer_clock);
+    // An outer wait whose deadline belongs to the previous host ends, and is repeated.
+    slot.host_time.set(if is_restored { create_timespec(0) } else { outer_time });
     (result, is_restored)
 }
 

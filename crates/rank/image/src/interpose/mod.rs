@@ -32,7 +32,7 @@ use std::sync::atomic::{AtomicU32, compiler_fence};
 use respare_interpose::get_errno;
 
 pub(crate) use self::children::redirect_waits;
-pub use self::clocks::read_host_time;
+pub use self::clocks::{get_recovery_nanoseconds, read_host_time};
 pub(crate) use self::dumpable_flag::emulate_dumpable_flag;
 pub(crate) use self::exec::redirect_execve;
 pub(crate) use self::identity::translate_sender;
@@ -49,7 +49,7 @@ pub(crate) struct ThreadRecord {
     /// How many of the application's signal handlers the thread has run.
     handler_count: AtomicU32,
     cpu_clock: clocks::ThreadClock,
-    deadline: deadlines::HostDeadline,
+    deadline: deadlines::Deadline,
     identity: identity::ThreadIdentity,
     locks: lock_owners::HeldLocks,
 }
@@ -89,6 +89,7 @@ fn find_libc_entry(name: &std::ffi::CStr) -> usize {
 /// Runs once before `main`.
 pub(crate) fn initialize() {
     clocks::resolve_next_clock();
+    clocks::read_pause_switch();
     identity::inherit_process_ids();
     lock_owners::find_loader_state();
     if inodes::find_library().is_none() {
@@ -111,6 +112,7 @@ pub(crate) fn record_signal_handler() {
 /// Runs on each thread when it is suspended.
 pub(crate) fn suspend_thread() {
     get_record().cpu_clock.save();
+    get_record().deadline.save();
     get_record().identity.save();
 }
 
@@ -118,7 +120,7 @@ pub(crate) fn suspend_thread() {
 pub(crate) fn restore_thread() {
     let record = get_record();
     record.cpu_clock.restore();
-    record.deadline.expire();
+    record.deadline.restore();
     let (old_id, new_id) = record.identity.restore();
     record.locks.replace_owner(old_id, new_id);
 }

@@ -4,10 +4,10 @@
 
 use std::ffi::{c_int, c_short, c_uint, c_void};
 
-use libc::{CLOCK_MONOTONIC, POLLIN, POLLOUT};
+use libc::{POLLIN, POLLOUT};
 use respare_image_abi::system_call::invoke;
 
-use super::clocks::{create_timespec, read_clock};
+use super::clocks::{create_timespec, read_timeout_clock};
 use super::waits::{retry_plain, watch_suspensions};
 
 type Pointer = *mut c_void;
@@ -30,12 +30,12 @@ fn read_timeout_nanoseconds(socket: c_int, event: c_short) -> i64 {
 }
 
 pub fn retry_transfer(socket: c_int, event: c_short, call: impl Fn() -> isize) -> isize {
-    let (start, mut is_repeated) = (read_clock(CLOCK_MONOTONIC), false);
+    let (start, mut is_repeated) = (read_timeout_clock(), false);
     retry_plain(|| {
         if std::mem::replace(&mut is_repeated, true)
             && let timeout @ 1.. = read_timeout_nanoseconds(socket, event)
         {
-            let rest = create_timespec((timeout - (read_clock(CLOCK_MONOTONIC) - start)).max(0));
+            let rest = create_timespec((timeout - (read_timeout_clock() - start)).max(0));
             let mut request = libc::pollfd { fd: socket, events: event, revents: 0 };
             // SAFETY: the call writes only to `request`.
             match unsafe { libc::ppoll(&mut request, 1, &rest, std::ptr::null()) } {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use libc::{CLOCK_MONOTONIC, clockid_t, timespec};
 
-use super::clocks::{convert_timespec, create_timespec, read_application_time, read_clock};
+use super::clocks::{convert_timespec, create_timespec, read_application_time, read_timeout_clock};
 use super::deadlines::wait_until;
 use super::{get_errno, get_record, identity};
 use crate::get_suspension_count;
@@ -54,11 +54,11 @@ pub fn retry_plain<R: Copy + Into<i64>>(call: impl FnMut() -> R) -> R {
 
 /// Returns a function that gives `None` at first, and then the rest of `timeout_nanoseconds`.
 fn start_countdown(timeout_nanoseconds: i64) -> impl Fn() -> Option<i64> {
-    let start = if timeout_nanoseconds > 0 { read_clock(CLOCK_MONOTONIC) } else { 0 };
+    let start = if timeout_nanoseconds > 0 { read_timeout_clock() } else { 0 };
     let is_repeated = Cell::new(false);
     move || {
         (is_repeated.replace(true) && timeout_nanoseconds > 0)
-            .then(|| (timeout_nanoseconds - (read_clock(CLOCK_MONOTONIC) - start)).max(0))
+            .then(|| (timeout_nanoseconds - (read_timeout_clock() - start)).max(0))
     }
 }
 
