@@ -58,6 +58,8 @@ pub const REDUCTION_ORDER_VARIABLES: &[(&str, &str)] = &[
     // MVAPICH 2 and 3 switch to shared memory at the 16th collective, and no variable moves that.
     ("MV2_USE_SHMEM_COLL", "0"),
     ("MVP_USE_SHMEM_COLL", "0"),
+    // Cray MPICH gives its 8 shared-memory cells per node to the first communicators that use them.
+    ("MPICH_SHARED_MEM_COLL_OPT", "0"),
     // These libraries reduce in switches while resources last, or in order of arrival.
     ("MPIR_CVAR_ENABLE_HCOLL", "0"),
     ("I_MPI_COLL_EXTERNAL", "0"),
