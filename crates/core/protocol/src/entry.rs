@@ -237,6 +237,8 @@ pub struct EpochStatistics {
     pub max_node_state_bytes: u64,
     pub max_part_bytes: u64,
     pub snapshot: respare_types::ranks::SnapshotKind,
+    /// Whether all workers have reported `SnapshotSummary::lacks_stop_flag`.
+    pub lacks_stop_flag: bool,
     pub max_node_sent_bytes: u64,
     pub stall: Duration,
     pub save_time: Duration,

@@ -269,6 +269,8 @@ pub struct SnapshotSummary {
     /// Whether a rank that has a step timeout is where its restore has left it. The step of an image
     /// grows at every cut, so it does not show that.
     pub has_idle_rank: bool,
+    /// Whether the program has not loaded the API, which alone can read the stop flag.
+    pub lacks_stop_flag: bool,
 }
 
 /// What one local rank knows at the cut about the messages from `source` to `destination`.

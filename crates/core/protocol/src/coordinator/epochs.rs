@@ -407,6 +407,7 @@ fn compute_statistics(
         max_node_state_bytes: get_maximum(snapshots.iter().map(|snapshot| snapshot.stored_bytes)),
         max_part_bytes: get_maximum(snapshots.iter().map(|snapshot| snapshot.max_part_bytes)),
         snapshot: snapshots[0].snapshot,
+        lacks_stop_flag: snapshots.iter().all(|snapshot| snapshot.lacks_stop_flag),
         max_node_sent_bytes: get_maximum(acknowledgements.clone().map(|ack| ack.sent_bytes)),
         stall,
         save_time,

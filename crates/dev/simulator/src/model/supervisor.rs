@@ -296,6 +296,7 @@ fn describe_snapshot(
         previous_slowdown: None,
         has_left_barrier: false,
         has_idle_rank: false,
+        lacks_stop_flag: false,
         step: Step(step),
         manifest_digest: shard.manifest.checksum,
         state_bytes: length,
