@@ -245,6 +245,7 @@ fn save_and_resume(step: u64, held_since: MonotonicTime) -> bool {
     let saved_errno = errno::errno();
     let _work = enter_runtime_work();
     checkpoint_calls::read_stop_request();
+    get_control_block().lacks_api.store(!checkpoint_calls::is_library_loaded(), Relaxed);
     crate::tile_registers::verify_restore();
     let staging_obstacle = crate::staging::check_cut().map(|obstacle| (obstacle, false));
     let staging_obstacle =

@@ -63,8 +63,11 @@ pub(crate) fn list_required_variables() -> Vec<(String, String)> {
     let monitor = std::env::var(MONITOR_VARIABLE).unwrap_or_default();
     let tested_monitor = TESTED_MONITORS.into_iter().find(|name| *name == monitor);
     let monitor_variable = [(MONITOR_VARIABLE, tested_monitor.unwrap_or(TESTED_MONITORS[0]))];
-    let cache_variables =
-        if respare_image::is_switch_on(CACHE_SWITCH) { &monitor_variable } else { DISABLED_CACHE_VARIABLES };
+    let cache_variables = if respare_image::is_switch_on(CACHE_SWITCH) {
+        &monitor_variable
+    } else {
+        DISABLED_CACHE_VARIABLES
+    };
     let variables = REQUIRED_VARIABLES.iter().chain(cache_variables);
     variables
         .map(|&(name, value)| (name.into(), value.into()))

@@ -38,6 +38,8 @@ pub struct ControlBlock {
     has_stop_flag: AtomicBool,
     /// Images: whether the rank is taking a cut. Other ranks read it.
     pub is_in_cut: AtomicBool,
+    /// Images: whether the program had not loaded the C API at its latest cut.
+    pub lacks_api: AtomicBool,
     /// Images: grows whenever the rank completes a wait in MPI or enters a step.
     progress_count: AtomicU64,
     /// Images: the sends and collectives that the rank has begun.

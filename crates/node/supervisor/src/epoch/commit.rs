@@ -21,6 +21,9 @@ impl Worker {
         self.checkpoints.shortage_count = 0;
         self.checkpoints.saved_state_bytes = Some(self.sum_state_bytes());
         self.record_commit(is_requested);
+        if is_stop_requested {
+            self.warn_about_unread_stop_flag();
+        }
         let open = self.get_open_epoch();
         if open.mode == CheckpointMode::Blocking {
             let record = shard.find_part(&PartLabel::Output).expect("a shard has a record").clone();

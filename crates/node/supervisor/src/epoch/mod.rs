@@ -6,6 +6,7 @@ mod image_cut;
 mod live_barrier;
 mod slowdown;
 mod snapshot;
+mod stop_flag;
 mod tree_cut;
 
 use std::collections::HashMap;
@@ -38,6 +39,8 @@ pub(crate) struct Checkpoints {
     slowdown: slowdown::SlowdownMeter,
     pub latest_mode: Option<CheckpointMode>,
     pub has_saved_shard: bool,
+    /// Whether this generation has resumed or saved an epoch that follows a stop request.
+    has_saved_stop_request: bool,
     /// The manifest of the saved shard, whose segment indexes the next one keeps.
     pub saved_manifest: Option<Manifest>,
     /// Its snapshots, with which the next ones share slots. Only the shard keeps them in memory.
@@ -68,6 +71,7 @@ impl Checkpoints {
             slowdown: Default::default(),
             latest_mode: None,
             has_saved_shard: plan.resume.is_some(),
+            has_saved_stop_request: plan.resume.is_some_and(|resume| resume.stop_requested),
             saved_manifest: None,
             saved_snapshots: HashMap::new(),
             has_useful_epoch: plan.resume.is_some(),

@@ -456,6 +456,7 @@ impl Worker {
             previous_slowdown: self.checkpoints.slowdown.record_stall(stall),
             has_left_barrier,
             has_idle_rank,
+            lacks_stop_flag: super::stop_flag::lacks_stop_flag(&self.ranks),
         };
         let message_counts = std::mem::take(&mut open.message_counts);
         open.phase = Phase::Ready(Arc::clone(&shard));

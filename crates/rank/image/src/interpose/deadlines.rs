@@ -8,8 +8,8 @@ use std::ffi::{c_int, c_void};
 use libc::{clockid_t, itimerspec, timespec};
 
 use super::clocks::{
-    NANOSECONDS_PER_SECOND, convert_timespec, create_timespec, get_offset, get_recovery_nanoseconds,
-    is_elapsed_time_clock, read_kernel_clock,
+    NANOSECONDS_PER_SECOND, convert_timespec, create_timespec, get_offset,
+    get_recovery_nanoseconds, is_elapsed_time_clock, read_kernel_clock,
 };
 use super::{get_record, get_restore_count};
 use crate::CriticalSection;

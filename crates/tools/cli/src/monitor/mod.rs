@@ -146,14 +146,22 @@ pub fn request_stop(
         AdminRequest::Signal(JobSignal { received_at, ..JobSignal::create_shared(number, true) })
     });
     // An agent's answer precedes the request, and the job can end right after it.
-    let mut next_view = Some(location.send_request(request)?);
+    let view = location.send_request(request)?;
+    let saved = view.state.saved;
+    ensure!(
+        signal.is_some() || !saved.is_some_and(|saved| saved.statistics.lacks_stop_flag),
+        "the program continues: it does not use respare's API, so it cannot see the stop flag. If it \
+         writes its restart at a signal, use `respare stop --signal SIGNAL`; `--signal TERM` ends a \
+         program without a handler"
+    );
+    let mut next_view = Some(view);
     while let Some(view) = next_view.filter(|view| !request.is_logged(&view.state)) {
         std::thread::sleep(REQUEST_POLL_INTERVAL);
         next_view = location.follow_job(&view, request)?;
     }
     crate::console::print_result(&match signal {
         Some(number) => format!("The ranks are sent {}.", format_signal(*number)),
-        None => "The program is asked to stop at one of its next steps.".into(),
+        None => "The stop flag is set. The program stops only if it tests that flag.".into(),
     })
 }
 
