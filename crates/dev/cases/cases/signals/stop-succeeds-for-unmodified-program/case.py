@@ -10,7 +10,7 @@ from compile_and_compare import (
 )
 
 unmodified = compile_source()
-linked = compile_source(uses_api=True, options=["-Wl,--no-as-needed", "-lrespare"], output_name="linked")
+linked = compile_source(uses_api=True, options=["-Wl,--no-as-needed", "-lrespare"], output_name="model-with-api")
 for name, model, options, expected in (
     ("unmodified", unmodified, [], (2, True, 1)),
     ("stop-signal", unmodified, ["--stop-signal", "USR1"], (2, True, 0)),
