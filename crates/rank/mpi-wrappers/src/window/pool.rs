@@ -1,4 +1,4 @@
-//! Lets the windows of one parent communicator share their private communicator and the window of
+//! Lets the windows with the same members share their private communicator and the window of
 //! their lock counters. Each of those takes one of MPICH's 2,048 context ids.
 //!
 //! Creations, fences and frees wait for all members. Unless a member has `MPI_THREAD_MULTIPLE`, all
@@ -7,6 +7,7 @@
 use super::{Window, find_maximum};
 use crate::abi::{Handle, RealHandle};
 use crate::call::Call;
+use crate::communicator::Communicator;
 use crate::function::{Outcome, call_lower_symbol};
 use crate::reentry::{create_private_communicator, get_communicator_id};
 use crate::state::{State, lock_state};
@@ -19,8 +20,8 @@ const LIBRARY_VERSION_CAPACITY: usize = 32 << 10;
 
 #[derive(Clone, Copy)]
 pub(super) struct Slot {
-    /// The id of the parent communicator, or `None` if no further window may join the pool.
-    parent_id: Option<u64>,
+    /// Whether further windows may join the pool.
+    is_shared: bool,
     /// Selects the window's lock counters and tags.
     pub index: usize,
 }
@@ -31,7 +32,7 @@ impl Slot {
         if !is_plain_mpich()
             || find_maximum(lifecycle::allows_concurrent_calls().into(), communicator) != 0
         {
-            self.parent_id = None;
+            self.is_shared = false;
         }
     }
 }
@@ -52,12 +53,17 @@ pub(super) fn list_members(state: &State, communicator: Handle) -> impl Iterator
     windows.filter(move |window| window.communicator == communicator)
 }
 
-/// Returns the private communicator of a pool of `parent_id` with a free slot, and that slot's index.
-fn find_free_slot(state: &State, parent_id: u64) -> Option<(Handle, usize)> {
-    let windows = state.windows.iter().filter(|(_, it)| it.slot.parent_id == Some(parent_id));
+/// Returns the private communicator of a pool with the members of `parent` and a free slot, and
+/// that slot's index.
+fn find_free_slot(state: &State, parent: &Communicator) -> Option<(Handle, usize)> {
+    let windows = state.windows.iter().filter(|(_, window)| window.slot.is_shared);
     let mut communicators = Vec::from_iter(windows.map(|(_, window)| window.communicator));
     communicators.sort_unstable_by_key(|&communicator| get_communicator_id(state, communicator));
     communicators.dedup();
+    communicators.retain(|&communicator| {
+        let Communicator { members, remote_members, .. } = &*state.communicators[communicator];
+        (members, remote_members) == (&parent.members, &parent.remote_members)
+    });
     communicators.into_iter().find_map(|communicator| {
         let mut is_used = [false; SLOT_COUNT];
         list_members(state, communicator).for_each(|window| is_used[window.slot.index] = true);
@@ -70,8 +76,7 @@ fn find_free_slot(state: &State, parent_id: u64) -> Option<(Handle, usize)> {
 pub(super) fn allocate_slot(call: Call, parent: Handle) -> Outcome<(Handle, Slot)> {
     let state = lock_state();
     let handle = communicator::resolve(&state, parent)?;
-    let parent_id = get_communicator_id(&state, handle);
-    let (communicator, index) = match find_free_slot(&state, parent_id) {
+    let (communicator, index) = match find_free_slot(&state, &state.communicators[handle]) {
         Some(free_slot) => {
             drop(arrival::wait_for_members(state, call, handle, arrival::Class::Barrier)?);
             free_slot
@@ -81,5 +86,5 @@ pub(super) fn allocate_slot(call: Call, parent: Handle) -> Outcome<(Handle, Slot
             (create_private_communicator(parent)?, 0)
         }
     };
-    Ok((communicator, Slot { parent_id: Some(parent_id), index }))
+    Ok((communicator, Slot { is_shared: true, index }))
 }
