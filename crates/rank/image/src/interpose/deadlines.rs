@@ -40,6 +40,10 @@ impl Deadline {
         self.host_time.set(create_timespec(now + self.remaining_nanoseconds_at_cut.get()));
     }
 
+    pub fn get_initial_recovery_nanoseconds(&self) -> i64 {
+        self.initial_recovery_nanoseconds.get()
+    }
+
     /// Returns the clock and the host time that it replaces. A wait that is repeated after an
     /// interruption or a spurious wakeup has the same `value`, and keeps its postponement.
     fn replace(&self, clock: clockid_t, value: timespec) -> (clockid_t, timespec) {

@@ -286,7 +286,13 @@ interpose! {
         = |next| mutex.wait_until(deadline, |deadline| next(condition, mutex, deadline));
     fn pthread_cond_clockwait(
         condition: Condition, mutex: &Mutex, clock: clockid_t, deadline: Deadline,
-    ) -> c_int = |next| mutex.wait_until(deadline, |deadline| next(condition, mutex, clock, deadline));
+    ) -> c_int = |next| {
+        let result = mutex.wait_until(deadline, |deadline| next(condition, mutex, clock, deadline));
+        if clock == CLOCK_MONOTONIC {
+            super::steady_clock::record_wait();
+        }
+        result
+    };
 
     fn mtx_lock(mutex: &Mutex) -> c_int = |next| mutex.lock(|| next(mutex));
     fn mtx_trylock(mutex: &Mutex) -> c_int = |next| mutex.lock(|| next(mutex));

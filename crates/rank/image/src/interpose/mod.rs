@@ -21,6 +21,7 @@ mod main_thread;
 mod memory_advice;
 mod process_files;
 mod sockets;
+mod steady_clock;
 mod streams;
 mod unsupported;
 mod waits;
@@ -50,6 +51,7 @@ pub(crate) struct ThreadRecord {
     handler_count: AtomicU32,
     cpu_clock: clocks::ThreadClock,
     deadline: deadlines::Deadline,
+    steady_clock: steady_clock::SteadyClock,
     identity: identity::ThreadIdentity,
     locks: lock_owners::HeldLocks,
 }

@@ -11,7 +11,9 @@
 #include <sys/timerfd.h>
 #include <sys/times.h>
 
-enum { TIMEOUT_SECONDS = 3, TIMER_SECONDS = 1000, CLOCK_COUNT = 5, WAIT_KIND_COUNT = 6 };
+enum { TIMEOUT_SECONDS = 3, WATCHDOG_SECONDS = 6, TIMER_SECONDS = 1000, CLOCK_COUNT = 5, WAIT_KIND_COUNT = 6 };
+void start_watchdog(int timeout_seconds);
+int stop_watchdog(void);
 static atomic_int started_count;
 static int timer;
 
@@ -68,11 +70,12 @@ int main(int argc, char **argv) {
     read_lags(initial_lags);
     pthread_t threads[WAIT_KIND_COUNT];
     for (long kind = 0; kind < WAIT_KIND_COUNT; kind++) REQUIRE(!pthread_create(&threads[kind], NULL, wait_for_timeout, (void *)kind));
+    start_watchdog(WATCHDOG_SECONDS);
     while (started_count < WAIT_KIND_COUNT) usleep(1000);
     usleep(100000);
     for (int step = 0; step < 2; step++) advance_model();
     read_lags(lags);
-    int counts[2] = {0};
+    int counts[2] = {0, stop_watchdog()};
     for (int index = 0; index < CLOCK_COUNT; index++) counts[0] += fabs(lags[index] - initial_lags[index]) > TIMEOUT_SECONDS - 1;
     for (int kind = 0; kind < WAIT_KIND_COUNT; kind++) {
         void *is_early;
