@@ -15,9 +15,12 @@ With `MPIR_CVAR_ALLREDUCE_COMPOSITION=1` and `MPIR_CVAR_BCAST_POSIX_INTRA_ALGORI
 
 ## Fix
 
-Open. [A model of one variable](algorithm-variable-changes-first-sums.md) was built, and does not extend to their combinations
-or to tuning files.
+The model counts a call's broadcasts and barriers within the node separately, and omits each kind if `MPIR_CVAR_BCAST_POSIX_INTRA_ALGORITHM` or
+`MPIR_CVAR_BARRIER_POSIX_INTRA_ALGORITHM` is `mpir`. With each variable, the random calls of `call_history.c` then had the bits of `mpiexec`, as 5 ranks
+on one node and as 8 on two.
+
+Left: tuning files, and the other selections. Their first sums do not depend on failures either.
 
 ## Test
 
-Case `broadcast-variable-changes-first-sums`, which is expected to fail.
+Case `broadcast-variable-changes-first-sums`, and the test `first_reductions_follow_the_selected_algorithms`.

@@ -48,6 +48,14 @@ pub(crate) struct CallHistory {
     early_call_count: u32,
     /// Whether `MPI_Allreduce` is a reduction and a broadcast within each node, also if there is only one.
     is_allreduce_composed: bool,
+    /// What a broadcast, and a barrier, within a node add to its counter.
+    broadcast_weight: u32,
+    barrier_weight: u32,
+}
+
+/// Returns 0 if the variable `name` selects an algorithm without shared memory, and otherwise 1.
+fn read_weight(name: &str) -> u32 {
+    (!std::env::var(name).is_ok_and(|value| value.trim().eq_ignore_ascii_case("mpir"))).into()
 }
 
 /// Returns the threshold of a plain run. A wrapper's or the program's value replaces the pinned one.
@@ -96,6 +104,8 @@ pub(crate) fn connect_history(state: &mut State) {
         history.early_call_count = read_user_threshold().max(1) as u32 - 1;
         history.is_allreduce_composed =
             std::env::var("MPIR_CVAR_ALLREDUCE_COMPOSITION").is_ok_and(|value| value.trim() == "1");
+        history.broadcast_weight = read_weight("MPIR_CVAR_BCAST_POSIX_INTRA_ALGORITHM");
+        history.barrier_weight = read_weight("MPIR_CVAR_BARRIER_POSIX_INTRA_ALGORITHM");
         history.node_ids = gather_node_ids(control.communicator, control.rank, control.rank_count);
     }
 }
@@ -170,7 +180,8 @@ fn compute_update(state: &State, call: Call, handle: Handle) -> Option<Update> {
         Some(size.saturating_mul(call.arguments[count_index].get_count()))
     };
     let is_reduction_counted = || read_reduction(state, call) == Some((true, true));
-    let (has_reduction, other_count) = match (call.function, is_inter) {
+    let mut barrier_count = 0;
+    let (has_reduction, broadcast_count) = match (call.function, is_inter) {
         (Allreduce | Allreduce_c, false) if counters.is_on_one_node => {
             counters.allreduce_count += is_reduction_counted().then_some(1)?;
             return Some(Update { counters, is_early_reduction: true });
@@ -198,13 +209,23 @@ fn compute_update(state: &State, call: Call, handle: Handle) -> Option<Update> {
         (Scan | Scan_c, false) if find_size(2)? > 0 => {
             (false, state.call_history.count_scan_broadcasts(members, state.control.rank))
         }
-        (Barrier, _) | (Comm_create, true) => (false, 2),
+        (Barrier, _) => {
+            barrier_count = 1;
+            (false, 1)
+        }
+        (Comm_create, true) => (false, 2),
         (Comm_split, true) => (false, 1),
         // Its check of the arguments is an `MPI_Allreduce` within each group.
-        (Intercomm_merge, true) => (false, if counters.is_on_one_node { 1 } else { 3 }),
+        (Intercomm_merge, true) if counters.is_on_one_node => (false, 1),
+        (Intercomm_merge, true) => {
+            counters.node_count += 1;
+            (false, 2)
+        }
         _ => return None,
     };
-    counters.node_count += u32::from(has_reduction) + other_count;
+    counters.node_count += u32::from(has_reduction)
+        + broadcast_count * state.call_history.broadcast_weight
+        + barrier_count * state.call_history.barrier_weight;
     Some(Update { counters, is_early_reduction: has_reduction })
 }
 
@@ -246,12 +267,12 @@ pub(crate) fn finish_call(state: &mut State, handle: Handle, update: Update, is_
 pub(crate) fn count_internal_calls(parent: Handle, allreduce_count: u32, barrier_count: u32) {
     let mut state = lock_state();
     let Ok(handle) = communicator::resolve(&state, parent) else { return };
-    let early_call_count = state.call_history.early_call_count;
+    let CallHistory { early_call_count, broadcast_weight, barrier_weight, .. } = state.call_history;
     let counters = &mut state.communicators[handle].counters;
     let add = |count: &mut u32, amount: u32| *count = early_call_count.min(*count + amount);
     match counters.is_on_one_node {
         true => add(&mut counters.allreduce_count, allreduce_count),
-        false => add(&mut counters.node_count, 2 * allreduce_count),
+        false => add(&mut counters.node_count, (1 + broadcast_weight) * allreduce_count),
     }
-    add(&mut counters.node_count, 2 * barrier_count);
+    add(&mut counters.node_count, (barrier_weight + broadcast_weight) * barrier_count);
 }
