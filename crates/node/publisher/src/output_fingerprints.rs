@@ -132,12 +132,12 @@ impl OutputDirectory {
         rename_path(&temporary, &self.get_fingerprints_path(self.job_id))
     }
 
-    fn find_fingerprint(&self, name: &OutputName) -> Result<Option<(JobId, Fingerprint)>> {
+    fn find_fingerprint(&self, name: &OutputName) -> Result<Option<Fingerprint>> {
         for job_id in list_claiming_jobs(&self.state_root)?.into_iter().rev() {
             if let Some(fingerprint) =
                 read_fingerprints(&self.get_fingerprints_path(job_id))?.remove(name)
             {
-                return Ok(Some((job_id, fingerprint)));
+                return Ok(Some(fingerprint));
             }
         }
         Ok(None)
@@ -153,17 +153,6 @@ impl OutputDirectory {
         Ok(finished.as_ref().map(get_modification_time))
     }
 
-    /// Returns whether `published` was modified after the end of the last job that has written `name`. It is
-    /// then no earlier version from a backup.
-    pub(crate) fn follows_last_writer(
-        &self,
-        name: &OutputName,
-        published: &Metadata,
-    ) -> Result<bool> {
-        let Some((job_id, _)) = self.find_fingerprint(name)? else { return Ok(false) };
-        Ok(self.find_end_time(job_id)?.is_some_and(|time| time < get_modification_time(published)))
-    }
-
     /// Returns whether `published` has kept a modification time from before the end of the previous job.
     fn precedes_previous_end(&self, published: &Metadata) -> Result<bool> {
         let modified_at = get_modification_time(published);
@@ -173,8 +162,7 @@ impl OutputDirectory {
             && !self.find_time_reset()?.is_some_and(|reset| reset.includes(modified_at)))
     }
 
-    /// Fails unless the `published` file of `name` is as a job has left it. Call it if `input_path` was changed,
-    /// and the times do not show whether that was later than an edit of that file.
+    /// Fails unless the `published` file of `name` is as a job has left it. Call it if `input_path` has new content.
     pub(crate) fn check_not_edited(
         &self,
         name: &OutputName,
@@ -187,7 +175,7 @@ impl OutputDirectory {
         if unedited_files.contains(&key) {
             return Ok(());
         }
-        let verb = match self.find_fingerprint(name)?.map(|(_, fingerprint)| fingerprint) {
+        let verb = match self.find_fingerprint(name)? {
             Some(Fingerprint::Patched(revision)) if revision.matches(published) => return Ok(()),
             None | Some(Fingerprint::Unknown) if self.precedes_previous_end(published)? => {
                 return Ok(());
@@ -204,9 +192,8 @@ impl OutputDirectory {
             }
         };
         Err(OutputError::Unprotected(format!(
-            "both the input {} and the published file {} {verb} changed after a job wrote that file, and \
-             a copy or a restore has changed the times that say which change is later; \
-             remove the published file to use the input, or else copy it over the input",
+            "both the input {} and the published file {} {verb} changed after a job wrote that file; \
+             remove the one that the program must not read",
             input_path.display(),
             path.display()
         )))
