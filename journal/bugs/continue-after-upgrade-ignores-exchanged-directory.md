@@ -14,8 +14,7 @@ Release 0.3.0 stored no identity of the directory, and the exchange changes no t
 
 ## Fix
 
-Open; no fix is possible. Without that record, a directory's new `st_ctime` can also come from `chmod` or a move of the launch
-directory, after which the published file must win.
+[The content decides](continue-reads-touched-input.md): an input that differs from its record wins, if it is older than the first job.
 
 ## Cost
 
@@ -23,5 +22,5 @@ None.
 
 ## Test
 
-Case `continue-after-upgrade-ignores-exchanged-directory`, which is expected to fail. It removes the records that release 0.3.0
+Case `continue-after-upgrade-ignores-exchanged-directory`. It removes the records that release 0.3.0
 lacks.

@@ -15,8 +15,7 @@ A `cd` leaves no time on the file system.
 
 ## Fix
 
-Open; no fix is possible. The opposite order leaves the same files and times, and `continue-orders-edit-and-exchanged-directory`
-requires the edit there.
+The job [stops if both versions have changed](continue-reads-touched-input.md), in either order.
 
 ## Cost
 
@@ -24,4 +23,4 @@ None.
 
 ## Test
 
-Case `continue-prefers-edit-to-later-launch-directory`, which is expected to fail.
+Case `continue-prefers-edit-to-later-launch-directory`.

@@ -1,8 +1,11 @@
 //! Remembers which version of an input the jobs of an output directory have replaced or removed. A
 //! job with `--continue` sees that input again only once the user has changed it.
 //!
-//! In the same launch directory any write is a change, since it would replace the published file in a plain
-//! run. In another launch directory only different content is.
+//! | The input has | The published file is as a job has left it | It is edited |
+//! |---|---|---|
+//! | its recorded content and time, or that content in another launch directory | It stays hidden. | It stays hidden. |
+//! | only a new time, from `touch` or from a copy onto it | The job ends. | The job ends. |
+//! | new content | It wins, unless a job has written the file since. | The job ends. |
 //!
 //! ```text
 //! .respare/inputs/since          as old as the first job that has kept these records
@@ -107,6 +110,15 @@ pub(crate) fn get_change_time(metadata: &Metadata) -> FileTime {
     (metadata.ctime(), metadata.ctime_nsec())
 }
 
+fn report_touched_input(input_path: &Path, published_path: &Path) -> OutputError {
+    OutputError::Unprotected(format!(
+        "the input {} has a new modification time, but the content that a job has already replaced with {}; \
+         remove the input to continue from the published file, or remove that file to start from the input again",
+        input_path.display(),
+        published_path.display()
+    ))
+}
+
 fn create_marker(value: &Path, path: &Path) -> Result<()> {
     symlink(value, path).tolerate(ErrorKind::AlreadyExists).map(drop).context("create", path)
 }
@@ -142,65 +154,87 @@ impl OutputDirectory {
         record.map(Some).ok_or_else(|| report_damage(&path, "expected the record of an input"))
     }
 
-    /// Returns whether the user has changed `input` since a job has `published` the file `name`.
+    /// Returns whether the program must see `input` instead of the `published` file `name`.
     pub fn is_input_newer(
         &self,
         name: &OutputName,
         input: Input,
         published: &Metadata,
     ) -> Result<bool> {
-        let published_at = get_modification_time(published);
-        let changed_at = get_change_time(input.metadata);
-        let written_at = published_at.min(get_change_time(published));
-        let has_newer_parent = || {
-            let time = self.find_replacement_time(name, input.launch_directory)?;
-            Result::Ok(time.is_some_and(|time| time >= written_at))
-        };
         let record = self.read_input_record(name)?;
         if let Some(record) = &record
             && record.matches(input)?
         {
             return self.is_outdated_output(name, record, published);
         }
-        let is_newer = match &record {
-            // The user may have edited the published file afterwards.
-            Some(_) => changed_at >= written_at || has_newer_parent()?,
-            // If a job that keeps records has published the file, the name had no input then.
-            None if find_metadata(&self.get_input_record_path(START_MARKER_NAME))?
-                .is_some_and(|start| get_modification_time(&start) <= published_at)
-                || self.has_fingerprint(name)? =>
+        let replaced_at = self.find_replacement_time(name, input.launch_directory)?;
+        let delivered_at = get_change_time(input.metadata).max(replaced_at.unwrap_or_default());
+        let written_at = get_modification_time(published).min(get_change_time(published));
+        let is_only_touched = match &record {
+            Some(record)
+                if input.metadata.is_file() && replaced_at.is_none_or(|it| it < written_at) =>
             {
-                changed_at > written_at || has_newer_parent()?
+                input.has_content(record.input.length, &record.input_hash)?
             }
-            // An input that is older than the first job may only have new permissions.
-            None => {
-                changed_at > get_change_time(published)
-                    && get_modification_time(input.metadata)
-                        > published_at.min(self.read_first_claim_time()?)
-            }
+            _ => false,
         };
-        if !is_newer {
-            if !self.was_input_changed_before_copy(name, record, input, published)? {
-                return Ok(false);
-            }
-            return self.check_not_edited(name, input.path, published).map(|()| true);
-        }
         // The running job sees its own file in any case.
         if get_change_time(published) >= read_claim_time(self)? {
-            return Ok(true);
+            return Ok(delivered_at >= written_at && !is_only_touched);
         }
-        match &record {
-            Some(record) => self.check_not_only_touched(record, input)?,
-            None => self.check_records_not_lost(name, input, published)?,
+        let path = &self.get_published_path(name);
+        if is_only_touched {
+            return match delivered_at < written_at || input.equals(path, published)? {
+                true => Ok(false),
+                false => Err(report_touched_input(input.path, path)),
+            };
         }
-        // A copy renews only `st_ctime`, and a restore from a backup sets an old modification time.
-        let is_later_by_both_times = get_modification_time(input.metadata) >= published_at
-            && (changed_at >= get_change_time(published)
-                || self.follows_last_writer(name, published)?);
-        if !is_later_by_both_times && !has_newer_parent()? {
+        let reset = self.find_time_reset()?;
+        let stored_start_time = reset.as_ref().and_then(|reset| reset.first_claim_time);
+        let started_at = stored_start_time.map_or_else(|| self.read_first_claim_time(), Ok)?;
+        let has_lost_time = reset.is_some_and(|it| it.includes(get_modification_time(published)));
+        if record.is_none() {
+            // A job stores a record if the name has an input, but a purge can remove that.
+            let is_original = delivered_at <= started_at;
+            if !self.has_fingerprint(name)? && (is_original || !has_lost_time) {
+                return self.is_unrecorded_input_newer(name, input, published, delivered_at);
+            } else if is_original {
+                return Ok(false);
+            }
+        }
+        if input.equals(path, published)? {
+            return Ok(delivered_at >= written_at);
+        }
+        self.check_not_edited(name, input.path, published)?;
+        // An input that is older than the first job has come with its directory.
+        Ok(has_lost_time || !(started_at..written_at).contains(&delivered_at))
+    }
+
+    /// Only the times tell for a file that the user, or a release without records, has put there.
+    fn is_unrecorded_input_newer(
+        &self,
+        name: &OutputName,
+        input: Input,
+        published: &Metadata,
+        delivered_at: FileTime,
+    ) -> Result<bool> {
+        let [published_at, modified_at] = [published, input.metadata].map(get_modification_time);
+        let start = find_metadata(&self.get_input_record_path(START_MARKER_NAME))?;
+        let is_newer = match start.is_some_and(|it| get_modification_time(&it) <= published_at) {
+            true => delivered_at > published_at.min(get_change_time(published)),
+            // An input that is older than the first job may only have new permissions.
+            false => {
+                get_change_time(input.metadata) > get_change_time(published)
+                    && modified_at > published_at.min(self.read_first_claim_time()?)
+            }
+        };
+        if is_newer {
+            self.check_records_not_lost(name, input, published)?;
+        }
+        if is_newer && modified_at < published_at {
             self.check_not_edited(name, input.path, published)?;
         }
-        Ok(true)
+        Ok(is_newer)
     }
 
     /// Fails if `input` may be a copy of the one that a job whose records are gone has replaced with `published`.
@@ -214,8 +248,7 @@ impl OutputDirectory {
         if !(input.metadata.is_file() && published.is_file())
             || find_metadata(&get_lost_records_path(self))?.is_none()
             || get_change_time(input.metadata) > self.read_first_claim_time()?
-            || input.compute_hash()?
-                == (Input { path: &path, metadata: published, ..input }).compute_hash()?
+            || input.equals(&path, published)?
         {
             return Ok(());
         }
@@ -237,41 +270,11 @@ impl OutputDirectory {
             return Ok(());
         }
         Err(OutputError::Unprotected(format!(
-            "the input {} has a new modification time but the content that a job has already replaced or \
+            "the input {} has a new modification time but the content that a job has already \
              removed, and the files of the output directory have new times too; touch the input again to \
              use it, or else remove it",
             input.path.display()
         )))
-    }
-
-    /// Returns whether `published` has the time of a copy, and `input`, which does not match `record`, was
-    /// changed before that copy.
-    fn was_input_changed_before_copy(
-        &self,
-        name: &OutputName,
-        record: Option<InputRecord>,
-        input: Input,
-        published: &Metadata,
-    ) -> Result<bool> {
-        let (changed_at, published_at) =
-            (get_change_time(input.metadata), get_modification_time(published));
-        let Some(reset) = self.find_time_reset()?.filter(|reset| {
-            reset.includes(published_at)
-                && !(reset.copy_time < changed_at && changed_at < published_at)
-        }) else {
-            return Ok(false);
-        };
-        Ok(match (record, reset.first_claim_time) {
-            // A `touch` of all files resets the times of the inputs too.
-            (Some(record), _) => {
-                input.compute_hash()?.is_some_and(|hash| hash != record.input_hash)
-            }
-            (None, Some(start_time)) => {
-                changed_at > start_time
-                    || self.find_replacement_time(name, input.launch_directory)?.is_some()
-            }
-            (None, None) => false,
-        })
     }
 
     /// Returns whether `published` is the `outdated_output` of `record`, or a copy of it.
@@ -358,9 +361,10 @@ impl OutputDirectory {
             }
             record => record.map(|record| record.input_hash),
         };
-        // An input directory is merged with the published one, so neither is newer.
+        // No input hides a published directory, and an input directory hides nothing.
         if let Some(metadata) = &published
-            && (input.metadata.is_dir() && metadata.is_dir()
+            && (input.metadata.is_dir()
+                || metadata.is_dir()
                 || !self.is_input_newer(name, input, metadata)?)
         {
             published = None;

@@ -59,6 +59,20 @@ impl Input<'_> {
         Ok(hash)
     }
 
+    /// Returns whether the input has `length`, and the `hash` of [`Self::compute_hash`].
+    pub(crate) fn has_content(&self, length: u64, hash: &str) -> Result<bool> {
+        Ok(self.metadata.len() == length && self.compute_hash()?.as_deref() == Some(hash))
+    }
+
+    /// Returns whether the entry `path`, which has `metadata`, has the same content.
+    pub(crate) fn equals(&self, path: &Path, metadata: &Metadata) -> Result<bool> {
+        if self.metadata.len() != metadata.len() {
+            return Ok(false);
+        }
+        let hash = Input { path, metadata, ..*self }.compute_hash()?;
+        Ok(hash.is_some() && hash == self.compute_hash()?)
+    }
+
     fn hash_content(&self) -> io::Result<String> {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&(self.metadata.mode() & libc::S_IFMT).to_le_bytes());

@@ -10,8 +10,6 @@ use crate::revision::is_same_time;
 
 /// The last copy of the directory that has not preserved modification times.
 pub(crate) struct TimeReset {
-    /// A time during the copy.
-    pub copy_time: FileTime,
     /// When the next job has started, if one has. A later modification time is not from the copy.
     pub next_claim_time: Option<FileTime>,
     /// When the directory's first job has started, unless that was one of release 0.3.0.
@@ -40,8 +38,7 @@ impl OutputDirectory {
                 break;
             }
             let next_claim_time = stored_times.get(index + 1).copied().flatten();
-            reset =
-                Some(TimeReset { copy_time, next_claim_time, first_claim_time: stored_times[0] });
+            reset = Some(TimeReset { next_claim_time, first_claim_time: stored_times[0] });
         }
         Ok(reset)
     }

@@ -1,7 +1,7 @@
 #!/bin/bash
 # The user changes one input of a chain and adds another, and then restores the output directory from a copy with new
 # modification times. The next job must read those inputs, and the published files of the other names. A later edit of a
-# published file wins again. CONTROL=1 copies with `cp -a`.
+# published file stops the job, until the user removes the changed input. CONTROL=1 copies with `cp -a`.
 # shellcheck disable=SC1091,SC2154
 source "$(dirname "$0")/../../common/common.sh"
 source "$common_directory/shell_commands.sh"
@@ -26,6 +26,8 @@ for variant in output-copy output-and-launch-copy unpublished-change; do
     wait_for_clock_tick
     echo edit > ../output/changed
     wait_for_clock_tick
+    # A job that has opened the new input for writing has recorded it, so only the published file has changed.
+    [ $variant = unpublished-change ] || { check_stop 'cat changed' 'both the input .* and the published file'; rm changed; }
     check_job 'cat added changed' 'job edit'
     mv ../output ../second-backup
     cp $copy_option ../second-backup ../output

@@ -1,7 +1,7 @@
 #!/bin/bash
 # The user changes an input, restores the output directory from a copy with new modification times, and then edits the
 # published file of that name. The edit could have preceded either, so the next job must stop and say so, and the one after
-# it must read the edit once the user has followed that advice. CONTROL=1 copies with `cp -a`, and expects no stop.
+# it must read the edit once the user has copied it over the input. CONTROL=1 copies with `cp -a`.
 # shellcheck disable=SC1091,SC2154
 source "$(dirname "$0")/../../common/common.sh"
 source "$common_directory/shell_commands.sh"
@@ -18,10 +18,7 @@ mv ../output ../backup
 cp $copy_option ../backup ../output
 wait_for_clock_tick
 echo edit > ../output/data
-if [ -z "${CONTROL:-}" ]; then
-    check_job 'cat data' ''
-    check_value "$(grep -qs 'both the input .*/data and the published file' ../stderr && echo stopped)" stopped
-    cp ../output/data data
-fi
+check_stop 'cat data' 'both the input .*/data and the published file'
+cp ../output/data data
 check_job 'cat data' edit
 [ "$failure_count" = 0 ]

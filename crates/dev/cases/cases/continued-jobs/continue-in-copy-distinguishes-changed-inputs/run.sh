@@ -1,6 +1,6 @@
 #!/bin/bash
 # A job with --continue starts in a `cp -r` copy of the launch directory. It must see an input with new content, but none
-# that the first job has replaced or removed. Inputs that are then written again in that directory count as changed.
+# that the first job has replaced or removed. So must the next job, after an edit in that directory.
 # CONTROL=1 copies with `cp -a`.
 source "$(dirname "$0")/../../common/common.sh"
 compile_c
@@ -23,6 +23,6 @@ copy_option=-r; [ -z "${CONTROL:-}" ] || copy_option=-a
 cp "$copy_option" . ../copy && cd ../copy
 echo 2 > edited
 check_job 'cat kept edited; readlink link; ls; echo 3 > kept' '1 2 kept edited kept link'
-echo 0 > kept
-check_job 'cat kept' 0
+echo 4 > kept
+check_job 'cat kept' 4
 exit $((failure_count > 0))

@@ -1,7 +1,7 @@
 #!/bin/bash
 # The user changes an input, edits the published file of that name, and restores the output directory from a copy with new
 # modification times. The next job must stop, also if the input is new, the file is large, or the last job was killed.
-# It must still read the changed input of a file that was not edited. CONTROL=1 copies with `cp -a`, and expects no stop.
+# It must still read the changed input of a file that was not edited. CONTROL=1 copies with `cp -a`.
 # shellcheck disable=SC1091,SC2154
 source "$(dirname "$0")/../../common/common.sh"
 source "$common_directory/shell_commands.sh"
@@ -28,11 +28,8 @@ for variant in new large killed; do
     mv ../output ../backup
     cp $copy_option ../backup ../output
     wait_for_clock_tick
-    if [ -z "${CONTROL:-}" ]; then
-        check_job 'head -n 1 edited' ''
-        check_value "$(grep -qs 'both the input .*/edited and the published file' ../stderr && echo stopped)" stopped
-        cp ../output/edited edited
-    fi
+    check_stop 'head -n 1 edited' 'both the input .*/edited and the published file'
+    cp ../output/edited edited
     check_job 'head -qn 1 edited kept' 'own new'
 done
 [ "$failure_count" = 0 ]

@@ -1,6 +1,6 @@
 #!/bin/bash
-# Between the jobs of a chain, the user replaces a directory of inputs and edits a published file. Each job must read
-# what was changed last, also if the name had no input before. CONTROL=1 also touches each new input.
+# Between the jobs of a chain, the user replaces a directory of inputs and edits a published file. The next job must stop
+# in either order, and then read the version that the user has kept. Without an edit, it must read the input of a name that had none before. CONTROL=1 also touches each new input.
 # shellcheck disable=SC1091,SC2154
 source "$(dirname "$0")/../../common/common.sh"
 source "$common_directory/shell_commands.sh"
@@ -25,6 +25,10 @@ for variant in edit-after-rename edit-before-rename edit-and-other-launch killed
     [ -z "${CONTROL:-}" ] || touch data/inner/*
     expected=prepared
     case $variant in edit-after-rename | *other-launch) edit_output; expected=edit ;; esac
+    if [ $variant != no-previous-input ]; then
+        check_stop 'cat data/inner/first' 'both the input .* and the published file'
+        if [ $expected = edit ]; then rm data/inner/first; else rm ../output/data/inner/first; fi
+    fi
     check_job 'cat data/inner/first data/inner/second; touch data/inner/third' "$expected prepared"
     check_job 'cat data/inner/first data/inner/second; echo next > data/inner/second' "$expected prepared"
     check_job 'cat data/inner/first data/inner/second' "$expected next"

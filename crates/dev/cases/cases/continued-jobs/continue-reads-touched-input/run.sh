@@ -1,6 +1,6 @@
 #!/bin/bash
-# The user touches the first restart of a chain, which stays in the launch directory. The next job must continue from the
-# published restart, as in a plain run, or end with status 2. CONTROL=1 omits the touch.
+# The user touches the first restart of a chain, which stays in the launch directory, or copies its content onto it. Nothing
+# tells which, so the next job must stop and name both files. Each of its two remedies must work. CONTROL=1 omits the touch.
 # shellcheck disable=SC1091,SC2154,SC2034,SC2016
 source "$(dirname "$0")/../../common/common.sh"
 source "$common_directory/shell_commands.sh"
@@ -12,9 +12,15 @@ echo 0 > restart
 check_job "$advance" 10
 [ "$failure_count" = 0 ] || exit 2
 wait_for_clock_tick
-[ -n "${CONTROL:-}" ] || touch restart
-status=0
-timeout -s KILL 60 "$respare" run --ranks 1 --output-directory ../output --continue -- "$model" "$advance" \
-    < /dev/null &> ../log || status=$?
-[ $status = 2 ] || check_value "$(cat ../output/restart)" 20
+if [ -z "${CONTROL:-}" ]; then
+    touch restart
+    check_stop "$advance" 'the input .*/restart has a new modification time.*output/restart'
+    rm ../output/restart
+    check_job "$advance" 10
+    wait_for_clock_tick
+    echo 0 > restart
+    check_stop "$advance" 'the input .*/restart has a new modification time.*output/restart'
+    rm restart
+fi
+check_job "$advance" 20
 [ "$failure_count" = 0 ]

@@ -1,5 +1,5 @@
 #!/bin/bash
-# The user edits a published file, runs another job, and then edits the input with the same name. After a `chmod -R` of the
+# The user edits a published file, runs another job that rewrites it, and then edits the input with the same name. After a `chmod -R` of the
 # output directory, the next job must still read that input. CONTROL=1 omits the `chmod`.
 # shellcheck disable=SC1091,SC2154,SC2034
 source "$(dirname "$0")/../../common/common.sh"
@@ -12,7 +12,7 @@ wait_for_clock_tick
 check_job 'echo written > settings; cat settings' written
 wait_for_clock_tick
 echo edited > ../output/settings
-check_job 'cat settings' edited
+check_job 'cat settings; echo rewritten > settings' edited
 [ "$failure_count" = 0 ] || exit 2
 wait_for_clock_tick
 echo second > settings
