@@ -91,6 +91,8 @@ pub enum MemberMessage {
         report: Box<Report>,
     },
     Update(Update),
+    /// The leader's periodic `Update` in an idle job. The member answers it with a report.
+    Heartbeat(Update),
     Ping,
     /// Like `Ping`, with padding that fills a packet of the largest size.
     LargePing(#[serde(with = "serde_bytes")] Vec<u8>),
@@ -143,6 +145,8 @@ pub struct Queries {
     pub speed_probe: Option<(u64, u32)>,
     /// This epoch is due; each worker echoes it once the shared file system has answered a call.
     pub mount_check: Option<Epoch>,
+    /// Each worker that has a `RanksReport::write_sample` answers it there.
+    pub write_probe: Option<respare_types::writes::WriteProbe>,
 }
 
 /// The whole condition of a member, as far as the coordinator needs it.
@@ -192,6 +196,8 @@ pub struct Report {
     pub drain_requests: Vec<Incarnation>,
     pub cancelled_launch: Option<respare_types::LaunchId>,
     pub speed: Option<((u64, u32), Speed)>,
+    /// Whether every local rank has kept its rate of calls lately.
+    pub has_steady_ranks: bool,
     /// `NodeConfig::memory_budget_bytes`.
     pub memory_budget_bytes: u64,
     pub memory_shortage: Option<respare_types::ranks::MemoryShortage>,
@@ -217,6 +223,8 @@ pub struct RanksReport {
     pub has_exited: bool,
     /// `RankCommand::KillRanks` clears it once the ranks have exited.
     pub failure: Option<RankFailure>,
+    /// `None` until a local rank uses a file.
+    pub write_sample: Option<respare_types::writes::WriteSample>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -151,6 +151,11 @@ fn a_member_moves_away_from_the_neighbors_that_replacements_have_added() {
 }
 
 #[test]
+fn a_large_write_postpones_epochs_within_the_bound() {
+    check_scenario(run_schedules(1..100, Focus::LargeWrites), Mark::EpochPostponed);
+}
+
+#[test]
 fn transfers_of_hundreds_of_failure_timeouts_complete_and_do_not_delay_the_end() {
     let summary = run_schedules(1..41, Focus::LongTransfers);
     for mark in [Mark::LongTransferCompleted, Mark::SaveAbandonedAtProgramEnd] {

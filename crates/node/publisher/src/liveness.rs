@@ -11,7 +11,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -27,6 +27,7 @@ use crate::directory::{OutputDirectory, find_metadata, is_absent, remove_file_if
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::file_system::is_shareable;
 use crate::nfs;
+use crate::periodic::wait_for_period;
 use crate::plans::PLANS_DIRECTORY;
 use crate::plans::unconfirmed::commit_unconfirmed_epochs;
 use crate::record_refresh::start_record_refresh;
@@ -165,7 +166,7 @@ impl JobLock {
         if !is_locked || is_shareable(path)? {
             let file = file.clone();
             let send_heartbeats = move || {
-                while receiver.recv_timeout(HEARTBEAT_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                while wait_for_period(&receiver, HEARTBEAT_INTERVAL) {
                     // A missed heartbeat is followed by others.
                     let _ = file.set_modified(SystemTime::now());
                 }
@@ -242,6 +243,24 @@ fn is_job_dead(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<boo
     // The locks of a suspended job may be local to its hosts, and an outage can cost a running job its
     // locks and heartbeats. The next job's agents can have its addresses.
     Ok(!has_live_voters(path, job_id) || has_job_ended(path, job_id))
+}
+
+/// Returns whether no agent of `job_id` holds its lock, and two heartbeats are missing. It answers sooner
+/// than [`has_live_agents`], and is only good for a message.
+pub(crate) fn is_probably_killed(path: &Path, job_id: JobId) -> Result<bool> {
+    let lock_path = get_lock_path(path, job_id);
+    let file = open_for_reading(&lock_path).tolerate(ErrorKind::NotFound);
+    let Some(file) = file.context("open", &lock_path)? else { return Ok(false) };
+    match find_lock(&file, &LOCK_RANGE) {
+        Ok(Some(_)) => return Ok(false),
+        Ok(None) if !is_shareable(path)? => return Ok(true),
+        _ => {}
+    }
+    let read_time = || Ok(find_metadata(&lock_path)?.and_then(|file| file.modified().ok()));
+    let last_time = read_time()?;
+    let age = last_time.and_then(|time| time.elapsed().ok()).unwrap_or_default();
+    thread::sleep((2 * HEARTBEAT_INTERVAL).saturating_sub(age));
+    read_time().map(|time| time == last_time)
 }
 
 /// Returns whether an agent of `job_id` shows that it is alive, and stays so for `exit_timeout`.

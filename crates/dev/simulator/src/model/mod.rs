@@ -12,3 +12,4 @@ pub mod ranks;
 pub mod services;
 pub mod shard;
 pub mod supervisor;
+pub mod writes;
