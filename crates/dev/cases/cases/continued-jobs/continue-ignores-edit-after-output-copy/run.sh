@@ -2,7 +2,7 @@
 # The user changes an input, restores the output directory from a copy with new modification times, and then edits the
 # published file of that name. The edit could have preceded either, so the next job must stop and say so, and the one after
 # it must read the edit once the user has copied it over the input. CONTROL=1 copies with `cp -a`.
-# shellcheck disable=SC1091,SC2154
+# shellcheck disable=SC1091,SC2154,SC2034
 source "$(dirname "$0")/../../common/common.sh"
 source "$common_directory/shell_commands.sh"
 copy_option=-r; [ -z "${CONTROL:-}" ] || copy_option=-a
