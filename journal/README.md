@@ -11,6 +11,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [The model of `respare plan`](plan-model.md)
 - [The cost behind the automatic interval](checkpoint-interval.md)
 - [The cost between epochs](cost-between-epochs.md)
+- [Idle agents](idle-agents.md)
 - [The cost of the fixes after 0.3.0](cost-of-bug-fixes.md)
 - [The cost of the fixes after 4d09dfa5](cost-of-fixes-after-4d09dfa5.md)
 - [Figures of release 0.1](figures-0.1.md)
@@ -103,6 +104,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 
 ## Output: staging
 
+- [The output benchmark](output-benchmark.md)
 - [Staging and publishing files](output-staging.md)
 - [Finding the written blocks](write-log.md)
 - [Writes that a restore falsified](write-guards.md)
@@ -119,6 +121,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 
 ## Output: publication and stdout
 
+- [Postponing the cut during a large write](postponed-cut.md)
 - [Publishing in the program's order](publication-order.md)
 - [Publishing where the program wrote, however it ends](publishing-in-place.md)
 - [Publishing the versions between two seals](publishing-versions.md)
@@ -139,6 +142,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 ## Launching, signals and ending
 
 - [Launching under Slurm](slurm-launch.md)
+- [PBS and host files](pbs-and-host-files.md)
 - [Moving a job to the next allocation](take-over.md)
 - [The end of a launch](launch-end-design.md)
 - [Who records the end of a job](job-ending.md)

@@ -59,6 +59,8 @@ pub enum RankCommand<S> {
         generation: Generation,
         shard: S,
     },
+    /// Asks for `WritesSampled`. It can come at any time after the first one of a generation.
+    ProbeWrites(crate::writes::WriteProbe),
     /// Stops every rank from passing a checkpoint call that the supervisor chooses and reports.
     HoldRanks {
         epoch: Epoch,
@@ -165,6 +167,11 @@ pub enum RankEvent<S> {
     Computing {
         generation: Generation,
     },
+    /// The answer to `ProbeWrites`, or a default sample once a local rank uses a file.
+    WritesSampled {
+        generation: Generation,
+        sample: crate::writes::WriteSample,
+    },
     /// No local rank passes checkpoint call `call` before `TakeSnapshot` or `DiscardSnapshot`.
     CallLimit {
         epoch: Epoch,
@@ -269,6 +276,8 @@ pub struct SnapshotSummary {
     /// Whether a rank that has a step timeout is where its restore has left it. The step of an image
     /// grows at every cut, so it does not show that.
     pub has_idle_rank: bool,
+    /// Whether the program has not loaded the API, which alone can read the stop flag.
+    pub lacks_stop_flag: bool,
 }
 
 /// What one local rank knows at the cut about the messages from `source` to `destination`.

@@ -94,6 +94,7 @@ pub enum Mark {
     TakenOverWithoutParityNode,
     LaunchWithLearnersCancelled,
     MemberRelocated,
+    EpochPostponed,
     LongTransferCompleted,
     MessageDelayedByPayload,
     SlowTransferNodeReplaced,

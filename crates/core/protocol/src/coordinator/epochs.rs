@@ -130,11 +130,12 @@ impl Coordinator {
         // A newly saved step ends that outage, in which no further crash gets a rollback.
         let can_end_outage =
             state.has_restarted_without_network() && interval_time >= state.config.failure_timeout;
+        let is_due = is_requested || interval_time >= interval?;
         (is_requested
-            || interval_time >= interval?
             || can_end_outage
             || state.is_epoch_overdue
-            || state.is_awaiting_pieces())
+            || state.is_awaiting_pieces()
+            || is_due && self.check_writes(view, run_time))
         .then_some(EpochPurpose::Periodic)
     }
 
@@ -426,6 +427,7 @@ fn compute_statistics(
         max_node_state_bytes: get_maximum(snapshots.iter().map(|snapshot| snapshot.stored_bytes)),
         max_part_bytes: get_maximum(snapshots.iter().map(|snapshot| snapshot.max_part_bytes)),
         snapshot: snapshots[0].snapshot,
+        lacks_stop_flag: snapshots.iter().all(|snapshot| snapshot.lacks_stop_flag),
         max_node_sent_bytes: get_maximum(acknowledgements.clone().map(|ack| ack.sent_bytes)),
         stall,
         save_time,

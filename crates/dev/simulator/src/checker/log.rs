@@ -11,6 +11,7 @@ use super::launches::{check_take_over, has_waiting_launch};
 use super::neighbors::{check_relocation, was_relocated};
 use crate::model::agent::{Host, get_host_index};
 use crate::model::program::Defect;
+use crate::model::writes::WritePattern;
 use crate::simulation::Context;
 use crate::{HostIndex, Mark, TIMEOUT, Time};
 
@@ -213,6 +214,7 @@ impl Checker<'_> {
                 + 10 * scenario.max_operation_time
                 + scenario.get_max_link_time()
                 + lead_time
+                + scenario.write_pattern.map_or(0, |pattern| pattern.get_max_delay())
                 + 2 * TIMEOUT;
             assert!(
                 elapsed <= limit,
@@ -265,6 +267,19 @@ impl Checker<'_> {
         let mark = match event {
             Event::CoordinatorElected { .. } => Mark::LeaderElected,
             Event::EpochAborted { .. } => Mark::EpochAborted,
+            Event::EpochPostponed { .. } => {
+                let pattern =
+                    self.scenario.write_pattern.expect("P5: an epoch without files is postponed");
+                // A worker that answers its test late looks like a slow file system.
+                assert!(
+                    !matches!(pattern, WritePattern::History)
+                        || self.faulted_at.is_some()
+                        || self.delayed_until > 0
+                        || self.scenario.max_operation_time > TIMEOUT / 2,
+                    "P5: a slow history postpones an epoch"
+                );
+                Mark::EpochPostponed
+            }
             Event::NodeFenced { reason, .. } if reason.starts_with("broken link") => {
                 Mark::BrokenLinkFenced
             }

@@ -54,7 +54,8 @@ pub struct MetricsArguments {
 
 #[derive(clap::Args)]
 pub struct DrainArguments {
-    /// A node's number in `respare status`, or its host name or IP address. The ranks restart once for all.
+    /// A node's number in `respare status`, or its host name or IP address, or a list such as
+    /// `node[01-04]`. The ranks restart once for all.
     #[arg(value_name = "NODE", required = true)]
     nodes: Vec<String>,
     #[command(flatten)]
@@ -146,14 +147,22 @@ pub fn request_stop(
         AdminRequest::Signal(JobSignal { received_at, ..JobSignal::create_shared(number, true) })
     });
     // An agent's answer precedes the request, and the job can end right after it.
-    let mut next_view = Some(location.send_request(request)?);
+    let view = location.send_request(request)?;
+    let saved = view.state.saved;
+    ensure!(
+        signal.is_some() || !saved.is_some_and(|saved| saved.statistics.lacks_stop_flag),
+        "the program continues: it does not use respare's API, so it cannot see the stop flag. If it \
+         writes its restart at a signal, use `respare stop --signal SIGNAL`; `--signal TERM` ends a \
+         program without a handler"
+    );
+    let mut next_view = Some(view);
     while let Some(view) = next_view.filter(|view| !request.is_logged(&view.state)) {
         std::thread::sleep(REQUEST_POLL_INTERVAL);
         next_view = location.follow_job(&view, request)?;
     }
     crate::console::print_result(&match signal {
         Some(number) => format!("The ranks are sent {}.", format_signal(*number)),
-        None => "The program is asked to stop at one of its next steps.".into(),
+        None => "The stop flag is set. The program stops only if it tests that flag.".into(),
     })
 }
 
@@ -195,8 +204,10 @@ pub fn drain_nodes(
 ) -> anyhow::Result<ExitCode> {
     let view = location.send_request(AdminRequest::Status)?;
     let mut members = BTreeMap::new();
-    for name in nodes {
-        let member = find_member(&view, name.trim())?;
+    let names = respare_scheduler::host_list::expand_host_list(&nodes.join(","))?;
+    ensure!(!names.is_empty(), "the list of nodes is empty; `respare status` lists the nodes");
+    for name in names {
+        let member = find_member(&view, &name)?;
         members.insert(member.node, member);
     }
     let mut spares = view.state.get_available_spares().filter(|it| !members.contains_key(&it.node));

@@ -26,6 +26,7 @@ impl<S: Clone> Membership<S> {
         }
         if state.phase == Phase::Running && self.output_token.is_some() {
             self.participant.issue_commands(context, state);
+            self.participant.forward_write_probe(context, self.queries.write_probe);
             self.services.issue_commands(context, state, self.queries);
         } else if state.phase == Phase::Running && state.members[&own].role == Role::Parity {
             // Parity needs no file system, and no epoch opens before its repair.
@@ -92,6 +93,7 @@ impl<S: Clone> Membership<S> {
                 _ => None,
             }),
             speed: self.services.speed.clone(),
+            has_steady_ranks: context.has_steady_ranks,
             memory_budget_bytes: context.config.memory_budget_bytes,
             stop_signal: context.config.stop_signal,
             spare_timeout: context.config.spare_timeout,
@@ -107,10 +109,12 @@ impl<S: Clone> Membership<S> {
         let Some(leader) = self.leader else { return };
         let is_heartbeat =
             self.heartbeat_timer.take_due(now, state.config.get_heartbeat_interval());
+        self.is_idle &= !is_heartbeat;
+        let is_requested = std::mem::take(&mut self.is_report_requested);
         // A missing shard counts only if the report is as new as the slot.
         let is_outdated =
             self.sent_report.0 != state.index && !report.missing_shard_indexes.is_empty();
-        if !is_heartbeat && !is_outdated && report == self.sent_report.1 {
+        if !is_heartbeat && !is_requested && !is_outdated && report == self.sent_report.1 {
             return;
         }
         self.report_sequence += 1;
