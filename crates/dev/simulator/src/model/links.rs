@@ -146,8 +146,10 @@ impl Simulation<'_> {
         let (key, now) = ((request.id, request.sources[0].peer.incarnation), self.context.now);
         let moved_bytes = self.network.flows.advance_flow(key, rate, now);
         self.checker.payload_moved_at = Some(now);
-        let is_saturated = self.get_common_rate([host].into_iter()) <= Some(rate / MIN_RATE_FRACTION);
-        if links.has_full_queues && is_saturated && request.sources.len() >= MIN_INCAST_SOURCE_COUNT {
+        let is_saturated =
+            self.get_common_rate([host].into_iter()) <= Some(rate / MIN_RATE_FRACTION);
+        if links.has_full_queues && is_saturated && request.sources.len() >= MIN_INCAST_SOURCE_COUNT
+        {
             self.network.flows.fill_queues(host, self.hosts.len(), &mut self.context.random, now);
         }
         let is_complete = moved_bytes >= links.shard_bytes;

@@ -6,7 +6,7 @@ source "$common_directory/job_events.sh"
 mpicc.openmpi -O1 -w -I"$common_directory" "$case_directory/model.c" -o "$model"
 cd "$work_directory" && mkdir host && (umask 077 && echo "the secret of this case" > secret)
 close_gate 10
-first_port=$((20000 + $$ % 10000))
+first_port=$((20000 + $$ % 2500 * 4))
 
 # start_agent INDEX DIRECTORY...: the agent's host has only these directories, and it starts in the first.
 start_agent() {
