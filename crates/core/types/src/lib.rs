@@ -8,7 +8,6 @@ mod identifiers;
 pub mod interval;
 mod layout;
 pub mod locality;
-pub mod pacing;
 pub mod pieces;
 pub mod ranks;
 pub mod signal;

@@ -9,6 +9,10 @@ use std::time::Duration;
 use crate::pieces::PieceLayout;
 use crate::{Epoch, Peer, TransferId};
 
+/// The part of a link's rate that a background encoding uses, if it could fill that link. Two senders
+/// can then meet at one receiver without a queue.
+pub const BACKGROUND_LINK_FRACTION: f64 = 0.5;
+
 #[derive(Clone, Debug)]
 pub enum TransferCommand<S> {
     Start(TransferRequest<S>),
@@ -34,11 +38,20 @@ pub struct TransferRequest<S> {
     pub base_shards: Vec<(u32, S)>,
     /// For a rebuild, the stripe digest in the log, which the manifests must match.
     pub expected_digest: Option<u64>,
-    /// For an encoding beside the running program, the least time over which to spread its
-    /// traffic. `None` is full speed.
-    pub paced_duration: Option<Duration>,
+    pub pace: Pace,
     /// Present if the workers hold parity rows of `epoch`.
     pub pieces: Option<PieceRequest<S>>,
+}
+
+/// How much of the CPUs and the links a transfer leaves to the program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    /// The ranks wait for the transfer, or it is a rebuild.
+    FullSpeed,
+    /// The ranks compute, and the encoding restores missing parity. It can fill the links.
+    Urgent,
+    /// The ranks compute. The encoding takes at most `BACKGROUND_LINK_FRACTION` of a link.
+    Background,
 }
 
 /// Divides a transfer into the codewords of `layout`, which has d rows. A parity node then has pieces

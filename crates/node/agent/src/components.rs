@@ -13,7 +13,7 @@ use respare_supervisor::{Supervisor, SupervisorConfig};
 use respare_transfer::{JobClock, TransferConfig, TransferEngine};
 use respare_types::event::Role;
 use respare_types::ranks::{RankCommand, RankEvent, RankFailureKind};
-use respare_types::transfer::TransferCommand;
+use respare_types::transfer::{Pace, TransferCommand};
 use respare_types::{Epoch, Incarnation};
 
 use crate::config::AgentConfig;
@@ -99,7 +99,7 @@ impl<'a> Components<'a> {
     pub fn send_transfer_command(&self, state: &JobState, command: TransferCommand<Arc<Shard>>) {
         let (clock, dialer) = (self.clock.clone(), self.dialer.clone());
         // The last holder is a parity node, whose CPUs are free to answer at once.
-        if matches!(&command, TransferCommand::Start(request) if request.paced_duration.is_some())
+        if matches!(&command, TransferCommand::Start(request) if request.pace != Pace::FullSpeed)
             && let Some(holder) = state.stripes[0].get_holders().last()
             && let Some(reference) = state.members.get(&holder).map(|member| member.peer)
             && reference.address.ip() != dialer.get_local_peer().address.ip()

@@ -111,6 +111,7 @@ impl Connections {
     pub async fn finish_outgoing(&self, mut stream: Stream) -> Result<()> {
         stream.expect_reply(Reply::Verified).await?;
         stream.stop_slicing()?;
+        stream.stop_metering();
         self.sent_bytes.fetch_add(stream.sent_bytes, Ordering::Relaxed);
         if let Ok(socket) = stream.socket.into_std() {
             self.lock_state().idle_outgoing.entry(stream.remote.peer).or_default().push(socket);
@@ -142,6 +143,7 @@ impl Connections {
     /// Confirms that all data is verified, and keeps the connection.
     pub async fn finish_incoming(self: &Arc<Self>, mut stream: Stream) -> Result<()> {
         stream.stop_slicing()?;
+        stream.stop_metering();
         stream.write_reply(Reply::Verified).await?;
         if let Ok(socket) = stream.socket.into_std() {
             self.watch_incoming(stream.remote.peer, socket);

@@ -23,6 +23,7 @@ use crate::commit_memory::{check_commit_memory, has_live_parts};
 use crate::connections::Connections;
 use crate::lane_thread::CpuSelector;
 use crate::layout::IndexedShard;
+use crate::pacing::SendRate;
 use crate::pieces::run_codewords;
 use crate::plan::split_range;
 use crate::session::{Completion, join_tasks, run_transfer};
@@ -43,7 +44,7 @@ pub struct TransferConfig {
     /// drops packets once the sockets of a host exceed `net.ipv4.tcp_mem`.
     pub socket_buffer_bytes: usize,
     /// The limit of the bytes per second that this node sends while it encodes; rebuilds are never
-    /// limited. It replaces `TransferRequest::paced_duration`.
+    /// limited. It replaces `TransferRequest::pace`.
     pub max_encoding_rate: Option<NonZeroU64>,
 }
 
@@ -87,6 +88,7 @@ impl TransferEngine {
             allocation_lock: Arc::default(),
             connections: Arc::clone(&connections),
             cpu_selector: CpuSelector::default(),
+            send_rate: SendRate::default(),
             runtimes,
         };
         threads[0].runtime.spawn(resources.execute_commands(receiver, on_end));
@@ -139,6 +141,7 @@ pub(crate) struct Resources {
     allocation_lock: Arc<Mutex<()>>,
     pub connections: Arc<Connections>,
     pub cpu_selector: CpuSelector,
+    pub send_rate: SendRate,
     /// The first one also runs `execute_commands`.
     pub runtimes: Vec<Handle>,
 }

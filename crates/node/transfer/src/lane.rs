@@ -10,6 +10,7 @@ use futures::stream::{FuturesUnordered, TryStreamExt};
 
 use crate::destination::Destination;
 use crate::lane_thread::ThreadBinding;
+use crate::pacing::LanePacing;
 use crate::plan::Plan;
 use crate::reducer::reduce_chunks;
 use crate::send_window::SendWindow;
@@ -55,13 +56,19 @@ pub async fn run_lane(
     {
         window.permit_all_turns();
     }
-    let Some(pacing) = session.pacing else {
+    for stream in streams.to_reducers.iter_mut().chain(&mut streams.to_destinations) {
+        stream.start_metering(&session.meter.outgoing);
+    }
+    for stream in streams.inputs.iter_mut().chain(&mut streams.results) {
+        stream.start_metering(&session.meter.incoming);
+    }
+    let Some(pacing) = session.pacing.clone() else {
         let lane = Lane { session, plan, index, slicer: None, window };
         return FuturesUnordered::from_iter(lane.list_tasks(streams, destination))
             .try_collect()
             .await;
     };
-    let slicer = Arc::new(Slicer::new(pacing.create_schedule(plan, position, index)));
+    let slicer = Arc::new(Slicer::new(LanePacing::new(pacing, plan, position, index)));
     for stream in streams.to_reducers.iter_mut().chain(&mut streams.inputs) {
         stream.start_slicing(&slicer, Traffic::Inputs)?;
     }

@@ -12,8 +12,10 @@
 //! waits only for its own receiver, a reducer only for its streams, and a destination for nobody,
 //! so there is no cycle and no deadlock. Socket buffers bound the bytes in flight.
 //!
-//! An encoding beside the running program has a lane on every CPU, and runs in `slices`.
+//! An encoding beside the running program has a lane on every CPU, and runs in `slices`, at the
+//! rate that `rate_control` derives from the probes of `link_monitor`.
 
+mod arrival_time;
 mod clock;
 mod commit_memory;
 mod connections;
@@ -22,9 +24,11 @@ mod engine;
 mod lane;
 mod lane_thread;
 mod layout;
+mod link_monitor;
 mod pacing;
 mod pieces;
 mod plan;
+mod rate_control;
 mod reducer;
 mod result_memory;
 mod roles;
@@ -36,6 +40,7 @@ mod shard_slices;
 mod slices;
 mod stream;
 mod survey;
+mod traffic_meter;
 mod wire;
 
 pub use clock::JobClock;

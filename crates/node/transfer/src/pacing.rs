@@ -1,11 +1,13 @@
 //! Chooses the period of a lane's slices, and the bytes that it sends in each.
 
 use std::num::NonZeroU64;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use respare_types::transfer::TransferRequest;
+use respare_types::transfer::{Pace, TransferRequest};
 
-use crate::plan::Plan;
+use crate::plan::{LinkBytes, Plan};
+use crate::rate_control::RateEstimate;
 use crate::roles::Roles;
 
 /// A shorter period spends more on timers and context switches. A longer one sends bursts that
@@ -13,9 +15,6 @@ use crate::roles::Roles;
 const BASE_PERIOD: Duration = Duration::from_micros(700);
 /// Three packets of 64 KiB. That is 268 MB/s per CPU, and takes 15 to 25% of its time.
 const MAX_SLICE_BYTES: f64 = 188e3;
-/// A requested duration follows the measured ones, which exceed that of full slices by the start
-/// and the end of the pipeline. Up to this factor it is no sign of a slower link.
-const MAX_FULL_SLICE_FACTOR: f64 = 1.2;
 /// A slow CPU prolongs the encoding, and not the slices of all others.
 const MAX_TIME_FRACTION: f64 = 0.29;
 /// A configured rate can ask for more than `MAX_SLICE_BYTES`.
@@ -25,13 +24,29 @@ const MIN_SLICE_BYTES: f64 = 16e3;
 /// A lane's thread sleeps for up to one period, and meanwhile notices no cancellation.
 const MAX_PERIOD_FACTOR: u32 = 16;
 
+/// The rate that the monitor of a background encoding has last sent to this node. Clones share it.
+#[derive(Clone, Debug, Default)]
+pub struct SendRate(Arc<Mutex<RateEstimate>>);
+
+impl SendRate {
+    pub fn get_estimate(&self) -> RateEstimate {
+        *self.0.lock().expect("no holder panics")
+    }
+
+    pub fn set_estimate(&self, estimate: RateEstimate) {
+        *self.0.lock().expect("no holder panics") = estimate;
+    }
+}
+
 /// The limit of one node's traffic in one transfer.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub enum Pacing {
     /// Bytes per second of all outgoing streams together.
-    Rate(NonZeroU64),
-    /// The shortest duration. `MAX_SLICE_BYTES` can make it longer.
-    Duration(Duration),
+    Configured(NonZeroU64),
+    /// `MAX_SLICE_BYTES` per lane and period.
+    FullSlices,
+    /// The same, but at most the current rate.
+    Controlled(SendRate),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,68 +59,99 @@ pub struct SliceSchedule {
 }
 
 impl Pacing {
-    /// A configured `max_encoding_rate` replaces the request's duration. The nodes of one host pass
-    /// no queue and own no CPUs, so they ignore that duration.
+    /// A configured `max_encoding_rate` replaces the request's pace. The nodes of one host pass no
+    /// queue and own no CPUs, so they ignore that pace.
     pub fn choose<S>(
         request: &TransferRequest<S>,
         max_encoding_rate: Option<NonZeroU64>,
         roles: &Roles,
+        send_rate: &SendRate,
     ) -> Option<Self> {
         let is_encoding = request.expected_digest.is_none();
-        let duration =
-            request.paced_duration.filter(|_| !roles.is_on_one_address()).map(Self::Duration);
-        max_encoding_rate.map(Self::Rate).or(duration).filter(|_| is_encoding)
-    }
-
-    /// Returns the schedule of `lane` on the node that is the source at `position`, if any. Quotas
-    /// are in proportion to the lanes' bytes, so that all of them end together.
-    pub fn create_schedule(
-        self,
-        plan: &Plan,
-        position: Option<usize>,
-        lane: usize,
-    ) -> SliceSchedule {
-        let max_node_bytes = plan.get_max_sent_bytes().max(1) as f64;
-        let max_lane_bytes = max_node_bytes / plan.get_lane_count() as f64;
-        let (period_count, max_time_fraction) = match self {
-            Self::Rate(rate) => {
-                let seconds = max_node_bytes / rate.get() as f64;
-                (seconds / BASE_PERIOD.as_secs_f64(), MAX_TIME_FRACTION_AT_RATE)
-            }
-            Self::Duration(duration) => {
-                (count_periods(max_lane_bytes, duration), MAX_TIME_FRACTION)
-            }
+        let automatic = match request.pace {
+            Pace::FullSpeed => None,
+            Pace::Urgent => Some(Self::FullSlices),
+            Pace::Background => Some(Self::Controlled(send_rate.clone())),
         };
-        let slice_bytes = max_lane_bytes / period_count;
-        let factor = (MIN_SLICE_BYTES / slice_bytes).ceil().min(MAX_PERIOD_FACTOR.into()) as u32;
-        let factor = factor.next_power_of_two();
-        let quota_bytes = position.map(|position| {
-            // The margin is for checksums and manifests, which the plan does not count.
-            let lane_bytes = plan.count_lane_bytes(position, lane) as f64 + MIN_SLICE_BYTES;
-            lane_bytes * f64::from(factor) / period_count
-        });
-        let max_time = BASE_PERIOD.mul_f64(max_time_fraction);
-        SliceSchedule { period: BASE_PERIOD * factor, max_time, quota_bytes }
+        let automatic = automatic.filter(|_| !roles.is_on_one_address());
+        max_encoding_rate.map(Self::Configured).or(automatic).filter(|_| is_encoding)
     }
 }
 
-/// Returns the periods over which `lane_bytes` are spread if `duration` is requested. Each slice
-/// costs the program a wake-up, so the slices are full unless the link is too slow for that.
-fn count_periods(lane_bytes: f64, duration: Duration) -> f64 {
-    let (full_count, requested_count) =
-        (lane_bytes / MAX_SLICE_BYTES, duration.div_duration_f64(BASE_PERIOD));
-    if requested_count > MAX_FULL_SLICE_FACTOR * full_count { requested_count } else { full_count }
+/// One lane's share of its node's `Pacing`. Quotas are in proportion to the lanes' bytes, so that
+/// all of them end together.
+pub struct LanePacing {
+    pacing: Pacing,
+    /// The bytes of the busiest link in one direction.
+    max_link_bytes: f64,
+    /// The bytes that the busiest source sends, in all and in its mean lane.
+    max_node_bytes: f64,
+    max_lane_bytes: f64,
+    /// `None` on a node that only receives.
+    lane_bytes: Option<f64>,
+}
+
+impl LanePacing {
+    /// `position` is that of the local source, if any.
+    pub fn new(pacing: Pacing, plan: &Plan, position: Option<usize>, lane: usize) -> Self {
+        let links = plan.list_link_bytes();
+        let max_node_bytes = links.iter().map(|link| link.sent).fold(1, u64::max) as f64;
+        let max_link_bytes = links.iter().map(LinkBytes::get_maximum).fold(1, u64::max) as f64;
+        let max_lane_bytes = max_node_bytes / plan.get_lane_count() as f64;
+        // The margin is for checksums and manifests, which the plan does not count.
+        let lane_bytes =
+            position.map(|position| plan.count_lane_bytes(position, lane) as f64 + MIN_SLICE_BYTES);
+        Self { pacing, max_link_bytes, max_node_bytes, max_lane_bytes, lane_bytes }
+    }
+
+    /// Returns the schedule of the next slice.
+    pub fn compute_schedule(&self) -> SliceSchedule {
+        let count_periods = |bytes: f64, rate| bytes / rate / BASE_PERIOD.as_secs_f64();
+        let full_count = self.max_lane_bytes / MAX_SLICE_BYTES;
+        let (period_count, max_time_fraction) = match &self.pacing {
+            Pacing::Configured(rate) => {
+                (count_periods(self.max_node_bytes, rate.get() as f64), MAX_TIME_FRACTION_AT_RATE)
+            }
+            Pacing::FullSlices => (full_count, MAX_TIME_FRACTION),
+            Pacing::Controlled(send_rate) => {
+                let rate = send_rate.get_estimate().rate;
+                (count_periods(self.max_link_bytes, rate).max(full_count), MAX_TIME_FRACTION)
+            }
+        };
+        let slice_bytes = self.max_lane_bytes / period_count;
+        let factor = (MIN_SLICE_BYTES / slice_bytes).ceil().min(MAX_PERIOD_FACTOR.into()) as u32;
+        let factor = factor.next_power_of_two();
+        let quota_bytes = self.lane_bytes.map(|bytes| bytes * f64::from(factor) / period_count);
+        let max_time = BASE_PERIOD.mul_f64(max_time_fraction);
+        SliceSchedule { period: BASE_PERIOD * factor, max_time, quota_bytes }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// Returns the period in microseconds and the quota in kilobytes of one of 4 equal lanes.
+    fn compute_schedule(rate: f64) -> (u128, f64) {
+        let send_rate = SendRate::default();
+        let mut estimate = RateEstimate::default();
+        estimate.rate = rate;
+        send_rate.set_estimate(estimate);
+        let pacing = Pacing::Controlled(send_rate);
+        let lane = LanePacing {
+            pacing,
+            max_link_bytes: 4e9,
+            max_node_bytes: 4e9,
+            max_lane_bytes: 1e9,
+            lane_bytes: Some(1e9),
+        };
+        let schedule = lane.compute_schedule();
+        (schedule.period.as_micros(), (schedule.quota_bytes.unwrap() / 1e3).round())
+    }
+
     #[test]
-    fn slices_are_full_unless_the_link_is_slower() {
-        let count =
-            |milliseconds| count_periods(188e6, Duration::from_millis(milliseconds)).round();
-        assert_eq!([0, 500, 700, 805].map(count), [1000.0; 4]);
-        assert_eq!([875, 7000].map(count), [1250.0, 10_000.0]);
+    fn slices_are_full_unless_the_rate_is_lower() {
+        assert_eq!([1e12, 1.1e9].map(compute_schedule), [(700, 188.0); 2]);
+        assert_eq!([400e6, 40e6].map(compute_schedule), [(700, 70.0), (2800, 28.0)]);
     }
 }

@@ -67,7 +67,7 @@ pub async fn run_codewords(
             local_shard: local_symbol,
             base_shards: Vec::from_iter(base_symbol.map(|symbol| (symbol_index, symbol))),
             expected_digest: None,
-            paced_duration: request.paced_duration.map(|total| total / layout.codeword_count),
+            pace: request.pace,
             pieces: None,
         };
         let output = layout.get_symbol(codeword, output_index);

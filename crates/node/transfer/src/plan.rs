@@ -97,9 +97,12 @@ impl Plan {
         &self.layouts[position]
     }
 
-    /// Returns the bytes of the segments that the busiest source sends.
-    pub fn get_max_sent_bytes(&self) -> usize {
-        self.loads.iter().map(|load| load.sent as usize).max().unwrap_or(0)
+    /// Returns the bytes of the segments that each position sends and receives.
+    pub fn list_link_bytes(&self) -> Vec<LinkBytes> {
+        let sources = self.loads.iter().map(|load| (load.sent as u64, load.received as u64));
+        let destinations = (self.loads.len()..self.layouts.len())
+            .map(|position| (0, self.count_bytes(position, &self.reduced_indexes) as u64));
+        sources.chain(destinations).map(|(sent, received)| LinkBytes { sent, received }).collect()
     }
 
     /// Returns the bytes of the segments on all streams of `sender` on `lane`.
@@ -145,6 +148,18 @@ impl Plan {
 
     pub fn list_blocks(&self, reducer: usize, lane: usize) -> Vec<&[usize]> {
         self.iterate_chunks(reducer, lane).flat_map(|chunk| chunk.chunks(BLOCK_SEGMENTS)).collect()
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkBytes {
+    pub sent: u64,
+    pub received: u64,
+}
+
+impl LinkBytes {
+    pub fn get_maximum(&self) -> u64 {
+        self.sent.max(self.received)
     }
 }
 

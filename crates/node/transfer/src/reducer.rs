@@ -36,6 +36,26 @@ impl Accumulator<'_> {
     }
 }
 
+/// The complete results of one block, and the streams to the destinations.
+struct Results<'a> {
+    rows: Vec<MmapMut>,
+    /// Empty once the results are sent.
+    block: &'a [usize],
+    outputs: Vec<Stream>,
+}
+
+impl Results<'_> {
+    async fn send_block(&mut self, lane: &Lane<'_>) -> Result<()> {
+        let block = std::mem::take(&mut self.block);
+        for (output, row) in self.outputs.iter_mut().zip(&mut self.rows) {
+            lane.wait_for_time().await;
+            let bytes = pack_result(row, lane.plan.iterate_segments(output.position, block));
+            output.write_bytes(bytes).await?;
+        }
+        Ok(())
+    }
+}
+
 pub async fn reduce_chunks(
     lane: &Lane<'_>,
     source: &LocalSource,
@@ -62,8 +82,14 @@ pub async fn reduce_chunks(
         input_checksums.push(input.read_checksums(count).await?.into_iter());
     }
 
-    let rows = outputs.iter().map(|_| allocate_block_buffer()).collect::<Result<_>>()?;
-    let mut accumulator = Accumulator { matrix: &session.roles.matrix, rows };
+    let allocate_rows = || outputs.iter().map(|_| allocate_block_buffer()).collect::<Result<_>>();
+    let mut accumulator = Accumulator { matrix: &session.roles.matrix, rows: allocate_rows()? };
+    // All reducers complete a block at the same time, and their results would overrun a destination's
+    // queue. So each sends them at another turn of its next block. One host has no such queue.
+    let result_turn = (source.position + index * inputs.len() / plan.get_lane_count())
+        .checked_rem(inputs.len())
+        .filter(|_| !session.roles.is_on_one_address());
+    let mut results = Results { rows: allocate_rows()?, block: &[], outputs };
     let (mut received, mut scratch, mut delta) = (allocate_block_buffer()?, Vec::new(), Vec::new());
     for block in plan.list_blocks(source.position, index) {
         let find_slot = |index| block.partition_point(|&other| other < index);
@@ -79,7 +105,10 @@ pub async fn reduce_chunks(
             };
             accumulator.add_segment(source.position, find_slot(index), segment);
         }
-        for (input, checksums) in inputs.iter_mut().zip(&mut input_checksums) {
+        for (turn, (input, checksums)) in inputs.iter_mut().zip(&mut input_checksums).enumerate() {
+            if result_turn == Some(turn) {
+                results.send_block(lane).await?;
+            }
             let segments = plan.iterate_segments(input.position, block);
             let count_bytes =
                 |(index, length)| length + usize::from(is_delta(index)) * CHECKSUM_BYTES;
@@ -95,10 +124,12 @@ pub async fn reduce_chunks(
                 accumulator.add_segment(input.position, find_slot(index), segment);
             }
         }
-        for (output, row) in outputs.iter_mut().zip(&mut accumulator.rows) {
-            lane.wait_for_time().await;
-            let bytes = pack_result(row, plan.iterate_segments(output.position, block));
-            output.write_bytes(bytes).await?;
+        results.block = block;
+        std::mem::swap(&mut results.rows, &mut accumulator.rows);
+        if result_turn.is_none() {
+            results.send_block(lane).await?;
+            // Keeps one set of rows in the cache.
+            std::mem::swap(&mut results.rows, &mut accumulator.rows);
         }
         // Lets this lane's senders refill their sockets, on which the other reducers wait.
         if lane.slicer.is_none() {
@@ -106,11 +137,12 @@ pub async fn reduce_chunks(
         }
     }
     lane.window.permit_all_turns();
+    results.send_block(lane).await?;
 
     for input in inputs {
         session.connections.finish_incoming(input).await?;
     }
-    for output in outputs {
+    for output in results.outputs {
         session.connections.finish_outgoing(output).await?;
     }
     Ok(())

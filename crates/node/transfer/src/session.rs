@@ -9,7 +9,8 @@ use futures::future::{OptionFuture, try_join_all};
 use futures::try_join;
 use respare_coding::SEGMENT_BYTES;
 use respare_shard::{BufferPool, Shard};
-use respare_types::transfer::{TransferError, TransferRequest, combine_manifest_digests};
+use respare_types::transfer::{Pace, TransferError, TransferRequest, combine_manifest_digests};
+use tokio::sync::SetOnce;
 use tokio::task::{JoinError, JoinSet};
 
 use crate::clock::JobClock;
@@ -18,11 +19,13 @@ use crate::destination::Destination;
 use crate::engine::Resources;
 use crate::lane::{LaneStreams, run_lane};
 use crate::layout::ShardLayout;
-use crate::pacing::Pacing;
+use crate::link_monitor::monitor_links;
+use crate::pacing::{Pacing, SendRate};
 use crate::plan::{BLOCK_SEGMENTS, Plan};
 use crate::roles::{LocalSource, Roles, is_copy};
 use crate::stream::Result;
 use crate::survey::{Survey, survey_segments};
+use crate::traffic_meter::TrafficMeter;
 use crate::wire::{Introduction, Opening, Outline, StreamKey};
 
 /// The socket buffers of one lane in each direction. The kernel doubles it for its own overhead.
@@ -34,7 +37,10 @@ const MIN_STREAM_BUFFER_BYTES: usize = 64 << 10;
 pub struct Session {
     pub roles: Roles,
     pub connections: Arc<Connections>,
+    pub pace: Pace,
     pub pacing: Option<Pacing>,
+    pub send_rate: SendRate,
+    pub meter: TrafficMeter,
     pub clock: JobClock,
     /// The CPUs to which a source deals out its sliced lanes.
     pub lane_cpus: Vec<usize>,
@@ -65,9 +71,10 @@ pub async fn run_transfer(
     let roles = Roles::new(request, connections.get_local_peer())?;
     connections
         .retain_peers(&roles.participants.iter().map(|entry| entry.peer).collect::<Vec<_>>());
-    let pacing = Pacing::choose(request, max_encoding_rate, &roles);
+    let pacing = Pacing::choose(request, max_encoding_rate, &roles, &resources.send_rate);
     let config = &resources.config;
-    let thread_count = pacing.map_or(config.thread_count, |_| config.sliced_thread_count).max(1);
+    let thread_count =
+        pacing.as_ref().map_or(config.thread_count, |_| config.sliced_thread_count).max(1);
     let lane_buffer_bytes = MAX_LANE_BUFFER_BYTES
         .max(roles.source_count * PREFERRED_STREAM_BUFFER_BYTES)
         .min(config.socket_buffer_bytes / thread_count);
@@ -79,7 +86,10 @@ pub async fn run_transfer(
     let session = Arc::new(Session {
         roles,
         connections,
+        pace: request.pace,
         pacing,
+        send_rate: resources.send_rate.clone(),
+        meter: TrafficMeter::default(),
         clock,
         lane_cpus,
         lane_buffer_bytes,
@@ -139,7 +149,14 @@ pub async fn run_transfer(
         };
         lanes.spawn_on(lane, runtime);
     }
-    join_tasks(lanes).await?;
+    let lanes_ended = SetOnce::new();
+    let lane_results = async {
+        join_tasks(lanes).await?;
+        lanes_ended.set(()).expect("it is set only here");
+        Ok(())
+    };
+    // A lane's error comes first, because it names the cause.
+    try_join!(lane_results, monitor_links(&session, &plan, &lanes_ended))?;
     let destination = destination.map(|shared| Arc::into_inner(shared).expect("all lanes ended"));
     let shard = destination.map(Destination::finish).transpose()?.map(Arc::new);
     tracing::debug!(

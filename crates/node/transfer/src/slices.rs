@@ -11,7 +11,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use crate::clock::JobClock;
-use crate::pacing::SliceSchedule;
+use crate::pacing::{LanePacing, SliceSchedule};
 
 /// The time limit of a slice, relative to the mean time of the recent ones. The limit moves the
 /// rest of a long slice into the next short one, which evens out the lanes.
@@ -34,7 +34,7 @@ pub enum Traffic {
 }
 
 pub struct Slicer {
-    schedule: SliceSchedule,
+    pacing: LanePacing,
     state: Mutex<State>,
 }
 
@@ -43,6 +43,8 @@ struct State {
     slice_index: u64,
     /// `None` is no limit.
     deadline: Option<Instant>,
+    /// That of the current slice; `None` on a node that only receives.
+    quota_bytes: Option<f64>,
     /// The unused quota; negative after a packet that has exceeded it.
     credit_bytes: f64,
     is_result_waiting: bool,
@@ -56,26 +58,28 @@ impl State {
 }
 
 impl Slicer {
-    pub fn new(schedule: SliceSchedule) -> Self {
-        Self { schedule, state: Mutex::default() }
+    pub fn new(pacing: LanePacing) -> Self {
+        Self { pacing, state: Mutex::default() }
     }
 
     pub fn get_quota_bytes(&self) -> Option<f64> {
-        self.schedule.quota_bytes
+        self.lock_state().quota_bytes
     }
 
     /// Polls `work` in every slice, and blocks this thread in between, so that no arriving packet
     /// wakes it. `work` must poll all its parts each time, since those that wait here set no waker.
     pub async fn run_in_slices<T>(&self, clock: &JobClock, work: impl Future<Output = T>) -> T {
-        let SliceSchedule { max_time, quota_bytes, .. } = self.schedule;
-        let (mut work, mut mean_time) = (pin!(work), max_time);
+        let (mut work, mut mean_time) = (pin!(work), self.pacing.compute_schedule().max_time);
         loop {
-            let (started_at, period_count) = self.sleep_until_slice(clock);
+            let schedule @ SliceSchedule { max_time, quota_bytes, .. } =
+                self.pacing.compute_schedule();
+            let (started_at, period_count) = Self::sleep_until_slice(schedule, clock);
             let time_limit = mean_time.mul_f64(TIME_LIMIT_FACTOR);
             let time_limit = time_limit.clamp(max_time.mul_f64(MIN_TIME_FRACTION), max_time);
             {
                 let mut state = self.lock_state();
                 state.slice_index += 1;
+                state.quota_bytes = quota_bytes;
                 state.credit_bytes = state.credit_bytes.min(0.0)
                     + quota_bytes.unwrap_or(f64::INFINITY) * f64::from(period_count);
                 state.deadline = quota_bytes.map(|_| started_at + time_limit * period_count);
@@ -99,14 +103,14 @@ impl Slicer {
 
     /// Returns the start of the next slice, and the number of periods for which it works. The start
     /// is the common one, so that a thread that wakes a little late still ends with the others.
-    fn sleep_until_slice(&self, clock: &JobClock) -> (Instant, u32) {
-        let period = self.schedule.period;
+    fn sleep_until_slice(schedule: SliceSchedule, clock: &JobClock) -> (Instant, u32) {
+        let period = schedule.period;
         let phase = clock.read_nanoseconds() % period.as_nanos();
         let delay = period - Duration::from_nanos(phase as u64);
         let planned_start = Instant::now() + delay;
         std::thread::sleep(delay);
         match (planned_start.elapsed().as_nanos() / period.as_nanos()) as u32 {
-            0 if planned_start.elapsed() < self.schedule.max_time => (planned_start, 1),
+            0 if planned_start.elapsed() < schedule.max_time => (planned_start, 1),
             missed_count if missed_count < MIN_MISSED_SLICE_COUNT => (Instant::now(), 1),
             missed_count => (Instant::now(), missed_count.min(MAX_MISSED_SLICE_COUNT) + 1),
         }

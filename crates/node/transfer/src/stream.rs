@@ -16,6 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 
 use crate::slices::{Slicer, Traffic};
+use crate::traffic_meter::{MeteredSocket, SocketGroup};
 use crate::wire::{CHECKSUM_BYTES, Reply, decode_checksums};
 
 pub type Result<T> = std::result::Result<T, TransferError>;
@@ -26,6 +27,8 @@ pub const MAX_UNSENT_BYTES: u32 = 64 << 10;
 const MAX_PACKET_BYTES: usize = 65_000;
 
 pub struct Stream {
+    /// Precedes `socket`, so that it is dropped first.
+    metering: Option<MeteredSocket>,
     pub socket: TcpStream,
     pub remote: Participant,
     /// The position of `remote` in the transfer.
@@ -37,26 +40,37 @@ pub struct Stream {
 struct Slicing {
     slicer: Arc<Slicer>,
     traffic: Traffic,
-    /// The length of a write that the kernel passes to the device as one full packet.
-    packet_bytes: usize,
+    /// The payload of one packet on the wire.
+    segment_bytes: usize,
 }
 
 impl Stream {
     pub fn new(socket: TcpStream, remote: Participant, position: usize) -> Self {
-        Self { socket, remote, position, sent_bytes: 0, slicing: None }
+        Self { metering: None, socket, remote, position, sent_bytes: 0, slicing: None }
     }
 
     pub fn create_error(&self, cause: impl Display) -> TransferError {
         create_stream_error(self.remote, cause)
     }
 
+    pub fn start_metering(&mut self, group: &Arc<SocketGroup>) {
+        self.metering = Some(group.add_socket(&self.socket));
+    }
+
+    pub fn stop_metering(&mut self) {
+        self.metering = None;
+    }
+
+    fn record_copy(&self, length: usize) {
+        self.metering.iter().for_each(|metering| metering.record_copy(length));
+    }
+
     /// Confines the reads and writes of this stream to the slices of `slicer`.
     pub fn start_slicing(&mut self, slicer: &Arc<Slicer>, traffic: Traffic) -> Result<()> {
         let segment_bytes =
             SockRef::from(&self.socket).tcp_mss().map_err(|error| self.create_error(error))?;
-        let packet_bytes = MAX_PACKET_BYTES.min(slicer.get_quota_bytes().unwrap_or(0.0) as usize);
-        let packet_bytes = (packet_bytes / segment_bytes as usize).max(1) * segment_bytes as usize;
-        self.slicing = Some(Slicing { slicer: Arc::clone(slicer), traffic, packet_bytes });
+        let segment_bytes = segment_bytes as usize;
+        self.slicing = Some(Slicing { slicer: Arc::clone(slicer), traffic, segment_bytes });
         // The quota keeps the queue short, and a slice cannot wait for it to drain.
         self.limit_unsent_bytes(i32::MAX as u32)
     }
@@ -72,8 +86,10 @@ impl Stream {
 
     /// Waits until some of `length` bytes may be sent, and returns how many.
     async fn admit_bytes(&mut self, mut length: usize) -> usize {
-        if let Some(Slicing { slicer, traffic, packet_bytes }) = &self.slicing {
-            length = length.min(*packet_bytes);
+        if let Some(Slicing { slicer, traffic, segment_bytes }) = &self.slicing {
+            // The kernel passes a write of this length to the device as one full packet.
+            let max_bytes = MAX_PACKET_BYTES.min(slicer.get_quota_bytes().unwrap_or(0.0) as usize);
+            length = length.min((max_bytes / segment_bytes).max(1) * segment_bytes);
             slicer.wait_for_quota(*traffic, length).await;
         }
         self.sent_bytes += length as u64;
@@ -82,8 +98,11 @@ impl Stream {
 
     pub async fn write_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
         while !bytes.is_empty() {
-            let (head, tail) = bytes.split_at(self.admit_bytes(bytes.len()).await);
-            self.socket.write_all(head).await.map_err(|error| self.create_error(error))?;
+            let (mut head, tail) = bytes.split_at(self.admit_bytes(bytes.len()).await);
+            while !head.is_empty() {
+                let result = self.socket.write_buf(&mut head).await;
+                self.record_copy(result.map_err(|error| self.create_error(error))?);
+            }
             bytes = tail;
         }
         Ok(())
@@ -100,10 +119,10 @@ impl Stream {
             let send = || match rustix::fs::sendfile(&self.socket, file, Some(&mut offset), count)?
             {
                 0 => Err(io::Error::other("a local file is shorter than its manifest")),
-                _ => Ok(()),
+                length => Ok(length),
             };
             let result = self.socket.async_io(Interest::WRITABLE, send).await;
-            result.map_err(|error| self.create_error(error))?;
+            self.record_copy(result.map_err(|error| self.create_error(error))?);
         }
         Ok(())
     }
@@ -112,6 +131,7 @@ impl Stream {
         while !bytes.is_empty() {
             let length =
                 self.read_some_bytes(bytes).await.map_err(|error| self.create_error(error))?;
+            self.record_copy(length);
             bytes = &mut bytes[length..];
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! Encodings that are spread over a requested duration.
+//! Encodings that run in slices.
 
 mod common;
 
@@ -6,13 +6,12 @@ use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use common::{END_TIMEOUT, Node, Request, Stripe, create_shard};
+use common::{Node, Request, Stripe, create_shard};
 use respare_net::bind_listener;
 use respare_transfer::TransferConfig;
+use respare_types::transfer::Pace;
 
 const SHARD_BYTES: [usize; 3] = [24 << 20, 20 << 20, 1];
-/// A transfer that honours this duration exceeds the timeout of `wait_for_end`.
-const EXCESSIVE_DURATION: Option<Duration> = END_TIMEOUT.checked_mul(100);
 
 /// Returns 3 workers and 2 parity nodes on `host_count` loopback addresses.
 fn start_stripe(host_count: u8, max_encoding_rate: Option<NonZeroU64>) -> Stripe {
@@ -33,32 +32,59 @@ fn start_stripe(host_count: u8, max_encoding_rate: Option<NonZeroU64>) -> Stripe
     Stripe::new(nodes, shards)
 }
 
-/// Returns the longest duration that a participant reports.
-fn encode_stripe(stripe: &mut Stripe, paced_duration: Option<Duration>) -> Duration {
-    let mut outcomes = stripe.run_transfer(&Request { paced_duration, ..stripe.create_encoding() });
+/// Encodes with each node's own entry of `paces`, and returns the longest reported duration.
+fn encode_stripe(stripe: &mut Stripe, paces: [Pace; 5]) -> Duration {
+    let request = stripe.create_encoding();
+    for (index, pace) in paces.into_iter().enumerate() {
+        stripe.start_node(&Request { pace, ..request.clone() }, index);
+    }
+    let mut outcomes = stripe.wait_for_outcomes(&request);
+    stripe.shards.truncate(stripe.worker_count);
     stripe.keep_parity(&mut outcomes);
     outcomes.iter().map(|outcome| outcome.duration).max().unwrap()
 }
 
 #[test]
-fn spreads_an_encoding_between_hosts_but_not_a_rebuild() {
+fn every_pace_gives_the_same_parity_and_keeps_its_connections() {
+    for host_count in [1, 5] {
+        let mut stripe = start_stripe(host_count, None);
+        let count_connections =
+            |stripe: &Stripe| stripe.nodes.iter().map(Node::get_accepted_count).sum::<u64>();
+        encode_stripe(&mut stripe, [Pace::Background; 5]);
+        let connection_count = count_connections(&stripe);
+        for pace in [Pace::Urgent, Pace::FullSpeed, Pace::Background] {
+            let parity = stripe.shards[4].clone();
+            encode_stripe(&mut stripe, [pace; 5]);
+            stripe.check_shard(4, &parity);
+        }
+        assert_eq!(count_connections(&stripe), connection_count);
+        stripe.check_rebuild(&[0, 1]);
+    }
+}
+
+/// Nodes derive the pace from different indexes of the log.
+#[test]
+fn nodes_can_disagree_about_the_pace() {
     let mut stripe = start_stripe(5, None);
-    let duration = encode_stripe(&mut stripe, Some(Duration::from_secs(2)));
+    let (background, urgent) = (Pace::Background, Pace::Urgent);
+    encode_stripe(&mut stripe, [background, urgent, background, background, urgent]);
+    encode_stripe(&mut stripe, [urgent, urgent, background, urgent, background]);
+    stripe.check_rebuild(&[0, 1]);
+}
+
+#[test]
+fn a_configured_rate_limits_any_encoding() {
+    let mut stripe = start_stripe(5, NonZeroU64::new(20 << 20));
+    let duration = encode_stripe(&mut stripe, [Pace::FullSpeed; 5]);
     assert!(duration > Duration::from_secs(1), "the encoding took {duration:?}");
-    let rebuild = Request { paced_duration: EXCESSIVE_DURATION, ..stripe.create_rebuild(&[0]) };
-    stripe.check_shard(0, stripe.run_transfer(&rebuild)[0].shard.as_ref().unwrap());
-}
-
-#[test]
-fn ignores_the_duration_within_one_host() {
-    let mut stripe = start_stripe(1, None);
-    encode_stripe(&mut stripe, EXCESSIVE_DURATION);
     stripe.check_rebuild(&[0, 1]);
 }
 
 #[test]
-fn a_configured_rate_replaces_the_duration() {
-    let mut stripe = start_stripe(5, NonZeroU64::new(1 << 40));
-    encode_stripe(&mut stripe, EXCESSIVE_DURATION);
-    stripe.check_rebuild(&[0, 1]);
+fn a_configured_rate_does_not_limit_a_rebuild() {
+    let mut stripe = start_stripe(5, None);
+    stripe.encode();
+    // At this rate the rebuild would exceed the timeout of `wait_for_end`.
+    stripe.nodes = start_stripe(5, NonZeroU64::new(1000)).nodes;
+    stripe.check_rebuild(&[0]);
 }

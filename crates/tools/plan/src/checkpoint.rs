@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use respare_types::interval::compute_background_cost;
-use respare_types::pacing::STEADY_FACTOR;
 use respare_types::ranks::CheckpointMode;
+use respare_types::transfer::BACKGROUND_LINK_FRACTION;
 
 use crate::{Scenario, rates};
 
@@ -47,8 +47,12 @@ impl Scenario {
         let modelled = measured_cost.max(copy_seconds + background_seconds.min(encoding_seconds));
         let cost_seconds = self.checkpoint_cost.unwrap_or(modelled);
         let sent_gigabytes = self.get_gigabytes_per_cpu() * encoded_fraction * traffic_factor;
-        let paced_seconds =
-            (STEADY_FACTOR * encoding_seconds).max(sent_gigabytes * rates::SECONDS_PER_SENT_GB);
+        let sliced_seconds = sent_gigabytes * rates::SECONDS_PER_SENT_GB;
+        let link_seconds = encoded_bytes * traffic_factor / self.link_rate;
+        let paced_seconds = match link_seconds > sliced_seconds {
+            true => encoding_seconds.max(link_seconds / BACKGROUND_LINK_FRACTION),
+            false => encoding_seconds.max(sliced_seconds),
+        };
         Times {
             stall_seconds: copy_seconds.min(cost_seconds),
             save_seconds: cost_seconds.max(copy_seconds + paced_seconds),

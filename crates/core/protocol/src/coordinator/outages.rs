@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use respare_types::event::{OutageCause, Outcome};
 use respare_types::ranks::{Cut, RankFailure, RankFailureKind};
+use respare_types::transfer::Pace;
 use respare_types::{Epoch, Incarnation};
 
 use super::recovery::{MAX_CRASH_COUNT, MAX_INTERRUPTION_COUNT};
@@ -206,7 +207,7 @@ impl Coordinator {
             )
         };
         let factor = 2_u32.saturating_pow(state.counters.deadline_count) - 1;
-        let is_due = state.get_paced_duration().is_none()
+        let is_due = state.get_encoding_pace() == Pace::FullSpeed
             && elapsed >= state.config.failure_timeout.saturating_mul(factor)
             && !state.get_workers().all(has_sealed);
         is_due.then(|| Entry::AbortEpoch {

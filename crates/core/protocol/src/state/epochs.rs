@@ -1,9 +1,8 @@
 //! The entries that open, commit and abort an epoch.
 
-use std::time::Duration;
-
 use respare_types::event::{Event, OutageCause};
 use respare_types::ranks::{CheckpointMode, Cut};
+use respare_types::transfer::Pace;
 
 use super::{JobState, OpenEpoch, Phase, SavedEpoch};
 use crate::entry::{Commit, EpochPurpose};
@@ -14,10 +13,13 @@ fn runs_beside_program(open: &OpenEpoch) -> bool {
 }
 
 impl JobState {
-    /// Returns the least time over which the open epoch spreads its encoding; `None` is full speed.
-    pub(crate) fn get_paced_duration(&self) -> Option<Duration> {
-        let duration = self.encoding_pacer.get_paced_duration().unwrap_or_default();
-        self.open.filter(runs_beside_program).map(|_| duration)
+    /// Returns the pace of the open epoch's encoding.
+    pub(crate) fn get_encoding_pace(&self) -> Pace {
+        match self.open.filter(runs_beside_program) {
+            None => Pace::FullSpeed,
+            Some(_) if self.saved.is_some() && self.is_awaiting_pieces() => Pace::Urgent,
+            Some(_) => Pace::Background,
+        }
     }
 
     /// Returns whether no transfer is planned, so that every node can encode.
@@ -52,8 +54,7 @@ impl JobState {
 
     pub(super) fn commit_epoch(&mut self, commit: &Commit, events: &mut Vec<Event>) {
         let &Commit { epoch, step, statistics, run_time, .. } = commit;
-        let Some(open @ OpenEpoch { purpose, .. }) = self.open.take_if(|open| open.epoch == epoch)
-        else {
+        let Some(OpenEpoch { purpose, .. }) = self.open.take_if(|open| open.epoch == epoch) else {
             return;
         };
         for (stripe, &digest) in self.stripes.iter_mut().zip(&commit.stripe_digests) {
@@ -86,10 +87,6 @@ impl JobState {
 
         self.counters.saved_epoch_count += 1;
         self.cost_history.record_epoch(statistics.cost, statistics.save_time);
-        if runs_beside_program(&open) {
-            self.encoding_pacer
-                .record_encoding(statistics.encoding_time, statistics.max_node_sent_bytes);
-        }
         events.push(Event::EpochSaved {
             epoch,
             step,

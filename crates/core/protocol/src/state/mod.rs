@@ -20,7 +20,6 @@ use std::time::Duration;
 use respare_types::environment::EnvironmentChanges;
 use respare_types::event::{Outcome, Role};
 use respare_types::interval::CostHistory;
-use respare_types::pacing::EncodingPacer;
 use respare_types::ranks::{Cut, RankFailure};
 use respare_types::signal::JobSignal;
 use respare_types::{
@@ -106,7 +105,6 @@ pub struct JobState {
     pub slow_slots: BTreeSet<(u32, u32)>,
     pub counters: Counters,
     pub cost_history: CostHistory,
-    pub encoding_pacer: EncodingPacer,
     /// The job's run time at the last commit.
     pub run_time: Duration,
 }
@@ -251,7 +249,6 @@ impl JobState {
             slow_slots: BTreeSet::new(),
             counters: Counters::default(),
             cost_history: CostHistory::default(),
-            encoding_pacer: EncodingPacer::default(),
             run_time: Duration::ZERO,
         };
         state.admit_candidate(&first_member, &mut Vec::new());

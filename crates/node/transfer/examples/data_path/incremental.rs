@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use respare_coding::{SEGMENT_BYTES, compute_segment_checksums, gather_into_slots};
 use respare_shard::{Mapping, Part, Shard};
+use respare_types::transfer::Pace;
 
 use crate::common::Stripe;
 use crate::measurement::{Samples, map_in_parallel};
@@ -72,10 +73,10 @@ pub fn measure_incremental_epochs(stripe: &mut Stripe, repeat_count: usize) {
             let bases = std::mem::replace(&mut stripe.shards, shards.collect());
             stripe.base_shards = bases.into_iter().map(Some).collect();
             let stripes = std::slice::from_mut(stripe);
-            sent_bytes = encode_stripes(stripes, None, &mut incremental);
+            sent_bytes = encode_stripes(stripes, Pace::FullSpeed, &mut incremental);
             stripes[0].base_shards.clear();
             rebuild_stripes(stripes, 1, &mut Samples::default());
-            encode_stripes(stripes, None, &mut full);
+            encode_stripes(stripes, Pace::FullSpeed, &mut full);
         }
         let name = format!("{percentage}% changed, shift {shift}");
         let sent = sent_bytes as f64 / workers[0].state.len() as f64;

@@ -22,7 +22,7 @@ use common::{Node, Request, Stripe, create_shard, has_equal_bytes};
 use measurement::{Samples, map_in_parallel};
 use network::{Network, NetworkOptions};
 use respare_transfer::TransferConfig;
-use respare_types::pacing::EncodingPacer;
+use respare_types::transfer::Pace;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Operation {
@@ -112,19 +112,10 @@ fn run_transfers(
 }
 
 /// Returns the bytes that the busiest node sent.
-fn encode_stripes(
-    stripes: &mut [Stripe],
-    pacer: Option<&mut EncodingPacer>,
-    samples: &mut Samples,
-) -> u64 {
+fn encode_stripes(stripes: &mut [Stripe], pace: Pace, samples: &mut Samples) -> u64 {
     stripes.iter_mut().for_each(|stripe| stripe.shards.truncate(stripe.worker_count));
-    let paced_duration = pacer.as_ref().and_then(|pacer| pacer.get_paced_duration());
-    let create_request = |stripe: &Stripe| Request { paced_duration, ..stripe.create_encoding() };
+    let create_request = |stripe: &Stripe| Request { pace, ..stripe.create_encoding() };
     let mut outcomes = run_transfers(stripes, create_request, samples);
-    if let Some(pacer) = pacer {
-        let duration = outcomes.iter().flatten().map(|outcome| outcome.duration).max().unwrap();
-        pacer.record_encoding(duration, stripes[0].shards[0].get_length() as u64);
-    }
     stripes.iter_mut().zip(&mut outcomes).for_each(|(stripe, list)| stripe.keep_parity(list));
     outcomes.iter().flatten().map(|outcome| outcome.sent_bytes).max().unwrap_or(0)
 }
@@ -179,12 +170,12 @@ fn main() {
         })
         .collect();
     let mut first = Samples::default();
-    let sent_bytes = encode_stripes(&mut stripes, None, &mut first);
+    let sent_bytes = encode_stripes(&mut stripes, Pace::FullSpeed, &mut first);
     if is_selected(Operation::Encode) {
         first.print("first encode");
         let mut samples = Samples::default();
         for _ in 0..options.repeats {
-            encode_stripes(&mut stripes, None, &mut samples);
+            encode_stripes(&mut stripes, Pace::FullSpeed, &mut samples);
             rebuild_stripes(&stripes, options.parity, &mut Samples::default());
         }
         let largest_bytes = stripes[0].shards.iter().map(|shard| shard.get_length()).max().unwrap();
@@ -200,15 +191,11 @@ fn main() {
         interference::measure_step_times("steps, idle", &network, || {
             std::thread::sleep(Duration::from_secs(1))
         });
-        let mut pacer = EncodingPacer::default();
-        while !pacer.is_steady() {
-            encode_stripes(&mut stripes, Some(&mut pacer), &mut Samples::default());
-        }
-        for (name, mut pacer) in [("unpaced", None), ("paced", Some(pacer))] {
+        for (name, pace) in [("unpaced", Pace::FullSpeed), ("paced", Pace::Background)] {
             let mut samples = Samples::default();
             interference::measure_step_times(&format!("steps, {name} encoding"), &network, || {
                 for _ in 0..options.repeats {
-                    encode_stripes(&mut stripes, pacer.as_mut(), &mut samples);
+                    encode_stripes(&mut stripes, pace, &mut samples);
                 }
             });
             samples.print(&format!("{name} encoding beside steps"));

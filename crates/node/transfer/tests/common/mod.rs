@@ -14,7 +14,8 @@ use respare_net::{Dialer, Endpoint, Secret, bind_listener};
 use respare_shard::{BufferPool, Part, PartLabel, Shard};
 use respare_transfer::{TransferConfig, TransferEngine};
 use respare_types::transfer::{
-    Participant, TransferCommand, TransferEnded, TransferError, TransferOutcome, TransferRequest,
+    Pace, Participant, TransferCommand, TransferEnded, TransferError, TransferOutcome,
+    TransferRequest,
 };
 use respare_types::{Epoch, Peer, Rank, Step, TransferId};
 use tokio::runtime::{Builder, Runtime};
@@ -112,7 +113,7 @@ pub fn create_request(
         local_shard: None,
         base_shards: Vec::new(),
         expected_digest,
-        paced_duration: None,
+        pace: Pace::FullSpeed,
         pieces: None,
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use respare_types::Incarnation;
 use respare_types::ranks::RankCommand;
-use respare_types::transfer::{self, TransferCommand, TransferRequest};
+use respare_types::transfer::{self, Pace, TransferCommand, TransferRequest};
 
 use super::{ActiveTransfer, Participant, TransferPlan};
 use crate::JobState;
@@ -69,7 +69,7 @@ impl<S: Clone> Participant<S> {
             local_shard,
             base_shards: Vec::new(),
             expected_digest: (shard_index > 0).then_some(stripe.digest),
-            paced_duration: None,
+            pace: Pace::FullSpeed,
             pieces: None,
         })));
         self.transfer = Some(ActiveTransfer {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use respare_types::Epoch;
 use respare_types::ranks::{MessageCount, SnapshotSummary};
 use respare_types::transfer::{
-    self, PieceRequest, TransferCommand, TransferEnded, TransferError, TransferOutcome,
+    self, Pace, PieceRequest, TransferCommand, TransferEnded, TransferError, TransferOutcome,
     TransferRequest,
 };
 
@@ -74,7 +74,7 @@ impl<S: Clone> Participant<S> {
                 local_shard,
                 base_shards: base_shards.collect(),
                 expected_digest: plan.is_repair.then_some(stripe.digest),
-                paced_duration: state.get_paced_duration().filter(|_| !plan.is_repair),
+                pace: if plan.is_repair { Pace::FullSpeed } else { state.get_encoding_pace() },
                 pieces,
             })));
             let started_at = context.clock;
