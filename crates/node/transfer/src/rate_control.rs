@@ -18,9 +18,11 @@ use crate::traffic_meter::Traffic;
 const INITIAL_RATE: f64 = 8e6;
 /// The rate grows at most once in this time, in which every source has answered at the new rate.
 const STEP_TIME: Duration = Duration::from_millis(20);
-const GROWTH_FACTOR: f64 = 2.0;
+const GROWTH_FACTOR: f64 = 1.5;
 /// Near a known link rate, smaller steps keep the queue short.
 const SLOW_GROWTH_FACTOR: f64 = 1.25;
+/// A search that passes the known link rate by this factor forgets it.
+const OBSOLETE_FACTOR: f64 = 2.0;
 /// The rate grows only if the sources have written this fraction of it.
 const MIN_USED_FRACTION: f64 = 0.6;
 /// A queue stands once it has delayed every probe for this time. The program's bursts are shorter.
@@ -29,11 +31,15 @@ const STANDING_TIME: Duration = Duration::from_millis(100);
 const DECREASE_TIME: Duration = Duration::from_millis(400);
 /// If a link carries this fraction of its share of the rate, its queue is the program's own.
 const MAX_CARRIED_FRACTION: f64 = 0.75;
+/// The same if it carries the known link rate. This ends a search before its queue is long.
+const MAX_CONFIRMING_FRACTION: f64 = 0.9;
+/// A measurement within this factor confirms the known link rate.
+const TOLERANCE_FACTOR: f64 = 1.3;
 /// Acknowledgements are a coarse measure, so they count only on a link that sends this much more
 /// than it receives.
 const MIN_SENDING_FACTOR: f64 = 1.5;
 /// One measurement lowers the link rate at most by this factor.
-const MAX_DECREASE_FACTOR: f64 = 0.6;
+const MAX_DECREASE_FACTOR: f64 = 0.33;
 /// The encoding time between two searches. It doubles while they find the same link rate.
 const MIN_HOLD_TIME: Duration = Duration::from_secs(5);
 const MAX_HOLD_TIME: Duration = Duration::from_secs(80);
@@ -155,13 +161,17 @@ impl RateController {
         let is_used =
             written_bytes.saturating_sub(last_bytes) as f64 > MIN_USED_FRACTION * permitted_bytes;
         // The program's own traffic can delay some probe at any time, so this pause is bounded.
-        let is_measuring = self.sources.iter().any(|(link, _)| link.delayed_span.is_some())
+        let is_measuring = (self.monitor.delayed_span.is_some()
+            || self.has_standing_queue(Duration::ZERO))
             && now < self.last_change_time + 2 * STANDING_TIME;
         let RateEstimate { rate, link_rate, remaining_hold_time, .. } = &mut self.estimate;
         if remaining_hold_time.is_zero() && is_used && !is_measuring {
-            link_rate.take_if(|link_rate| *rate > GROWTH_FACTOR * *link_rate);
+            link_rate.take_if(|link_rate| *rate > OBSOLETE_FACTOR * *link_rate);
             *rate *= if link_rate.is_some() { SLOW_GROWTH_FACTOR } else { GROWTH_FACTOR };
             self.last_change_time = now;
+            self.end_spans();
+        } else if self.has_standing_queue(DECREASE_TIME) {
+            self.end_spans();
         }
     }
 
@@ -170,42 +180,45 @@ impl RateController {
         self.estimate.rate * planned_bytes as f64 / self.max_link_bytes
     }
 
-    /// Returns the rate of a full link, if it holds back the encoding or exceeds the known one.
-    fn measure_link_rate(&self) -> Option<f64> {
-        let links = self.sources.iter().map(|(link, _)| link);
-        let has_standing_queue = |time| links.clone().any(|link| link.has_span(time));
-        if !has_standing_queue(STANDING_TIME) {
-            return None;
-        }
-        let rates = links.clone().chain([&self.monitor]).filter_map(Link::measure_rate);
-        let (rate, planned_bytes) = rates.max_by(|left, right| left.0.total_cmp(&right.0))?;
-        let is_held_back = rate < MAX_CARRIED_FRACTION * self.compute_share(planned_bytes)
-            && (self.estimate.link_rate.is_none() || has_standing_queue(DECREASE_TIME));
-        // During a search, any full link that carries about the known rate confirms it.
-        let is_searching = self.estimate.remaining_hold_time.is_zero();
-        let min_factor = if is_searching { MAX_CARRIED_FRACTION } else { 1.0 };
-        let is_confirmed = self.estimate.link_rate.is_some_and(|known| rate > min_factor * known);
-        (is_held_back || is_confirmed).then_some(rate)
+    fn has_standing_queue(&self, min_time: Duration) -> bool {
+        self.sources.iter().any(|(link, _)| link.has_span(min_time))
     }
 
-    fn record_link_rate(&mut self, measured_rate: f64, now: Duration) {
-        let estimate = &mut self.estimate;
-        let previous_rate = estimate.link_rate.unwrap_or(0.0);
-        let link_rate = measured_rate.max(MAX_DECREASE_FACTOR * previous_rate);
-        let ratio = link_rate.max(previous_rate) / link_rate.min(previous_rate);
-        estimate.hold_time = match ratio <= SLOW_GROWTH_FACTOR {
-            true if estimate.remaining_hold_time.is_zero() => {
-                MAX_HOLD_TIME.min(2 * estimate.hold_time)
+    fn end_spans(&mut self) {
+        let links = self.sources.iter_mut().map(|(link, _)| link);
+        links.chain([&mut self.monitor]).for_each(|link| link.extend_span(None));
+    }
+
+    /// Returns the link rate, if a standing queue has shown a new one or has confirmed the known one.
+    fn measure_link_rate(&self) -> Option<f64> {
+        let links = self.sources.iter().map(|(link, _)| link).chain([&self.monitor]);
+        let (rate, planned_bytes) = (links.filter_map(Link::measure_rate))
+            .max_by(|left, right| left.0.total_cmp(&right.0))
+            .filter(|_| self.has_standing_queue(STANDING_TIME))?;
+        let carried_fraction = rate / self.compute_share(planned_bytes);
+        let is_held_back = carried_fraction < MAX_CARRIED_FRACTION;
+        match self.estimate.link_rate {
+            None => is_held_back.then_some(rate),
+            Some(known) if rate > known * TOLERANCE_FACTOR => Some(rate),
+            Some(known) if rate > known / TOLERANCE_FACTOR => {
+                (carried_fraction < MAX_CONFIRMING_FRACTION).then_some(known)
             }
-            true => estimate.hold_time,
+            Some(known) => (is_held_back && self.has_standing_queue(DECREASE_TIME))
+                .then_some(rate.max(MAX_DECREASE_FACTOR * known)),
+        }
+    }
+
+    fn record_link_rate(&mut self, link_rate: f64, now: Duration) {
+        let estimate = &mut self.estimate;
+        estimate.hold_time = match estimate.link_rate == Some(link_rate) {
+            true => MAX_HOLD_TIME.min(2 * estimate.hold_time),
             false => MIN_HOLD_TIME,
         };
         estimate.remaining_hold_time = estimate.hold_time;
         (estimate.link_rate, estimate.rate) =
             (Some(link_rate), BACKGROUND_LINK_FRACTION * link_rate);
-        tracing::debug!(?now, measured_rate, link_rate, "a link is full");
-        let links = self.sources.iter_mut().map(|(link, _)| link);
-        links.chain([&mut self.monitor]).for_each(|link| link.extend_span(None));
+        tracing::debug!(?now, link_rate, "a link is full");
+        self.end_spans();
         self.last_change_time = now;
     }
 }
