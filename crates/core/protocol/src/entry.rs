@@ -68,6 +68,12 @@ pub enum Entry {
         id: TransferId,
         duration: Duration,
     },
+    /// Plans the repair again, without `slow_node` as a source.
+    ReplaceSource {
+        stripe: u32,
+        id: TransferId,
+        slow_node: Incarnation,
+    },
     RetryRepair {
         stripe: u32,
         id: TransferId,

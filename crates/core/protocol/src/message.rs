@@ -7,6 +7,7 @@ use std::time::Duration;
 use respare_types::event::Outcome;
 use respare_types::ranks::{FreeMemory, MessageCount, RankFailure, SnapshotSummary};
 use respare_types::signal::JobSignal;
+use respare_types::transfer::TransferError;
 use respare_types::{Epoch, Generation, Incarnation, JobId, Peer, TransferId};
 use serde::{Deserialize, Serialize};
 
@@ -158,7 +159,7 @@ pub struct Report {
     pub epoch: Option<(Epoch, EpochProgress)>,
     pub message_counts: Option<(Epoch, Vec<MessageCount>)>,
     /// The duration or the error of the last repair.
-    pub repair: Option<(TransferId, Result<Duration, String>)>,
+    pub repair: Option<(TransferId, Result<Duration, TransferError>)>,
     /// Shards that the job state calls intact and that this node does not hold.
     pub missing_shard_indexes: Vec<u32>,
     pub published: Option<Epoch>,

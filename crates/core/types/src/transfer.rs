@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::pieces::PieceLayout;
 use crate::{Epoch, Peer, TransferId};
 
@@ -39,6 +41,9 @@ pub struct TransferRequest<S> {
     /// For a rebuild, the stripe digest in the log, which the manifests must match.
     pub expected_digest: Option<u64>,
     pub pace: Pace,
+    /// For a rebuild, whether another intact shard could replace one source. Only then can it end
+    /// with `TransferError::SlowSource`.
+    pub can_replace_source: bool,
     /// Present if the workers hold parity rows of `epoch`.
     pub pieces: Option<PieceRequest<S>>,
 }
@@ -95,7 +100,7 @@ pub struct TransferOutcome<S> {
     pub duration: Duration,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum TransferError {
     #[error("the transfer was cancelled")]
     Cancelled,
@@ -115,6 +120,9 @@ pub enum TransferError {
     /// A segment from `sender` does not match its checksum. Another attempt can succeed.
     #[error("{description}")]
     DamagedSegment { sender: Peer, description: String },
+    /// A rebuild without this source would end sooner, although it starts again.
+    #[error("the source at {} holds back the rebuild", .0.address)]
+    SlowSource(Peer),
     /// A connection failed. Another attempt can succeed.
     #[error("{0}")]
     Interrupted(String),

@@ -60,6 +60,7 @@ pub enum Mark {
     RestoreFailedChecksum,
     SourceFailedChecksum,
     BaseFailedChecksum,
+    SlowSourceFound,
     IncrementalEncoding,
     ScrubFoundCorruption,
     SnapshotRefused,

@@ -38,6 +38,7 @@ mod sender;
 mod session;
 mod shard_slices;
 mod slices;
+mod slow_source;
 mod stream;
 mod survey;
 mod traffic_meter;

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::try_join_all;
-use respare_types::transfer::Pace;
+use respare_types::transfer::{Pace, TransferError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 
@@ -16,13 +16,19 @@ use crate::arrival_time;
 use crate::plan::Plan;
 use crate::rate_control::{RateController, RateEstimate, Sample};
 use crate::session::Session;
+use crate::slow_source::SlowSourceDetector;
 use crate::stream::{Result, Stream};
 use crate::traffic_meter::Traffic;
 use crate::wire::{Introduction, Opening, StreamKey};
 
 /// In place of a lane's index.
 const MONITOR_LANE: usize = usize::MAX;
-const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const RATE_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const TRAFFIC_PROBE_INTERVAL: Duration = Duration::from_millis(40);
+/// Nodes can disagree about a transfer's pace, so every transfer has a monitor.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// By so many blocks per lane a slow source must lag.
+const MIN_LAG_BLOCK_COUNT: usize = 2;
 /// A probe is delayed if it takes this much longer than the fastest one, plus a fraction of that.
 const MIN_QUEUEING_DELAY: Duration = Duration::from_micros(300);
 const JITTER_FRACTION: f64 = 0.25;
@@ -35,12 +41,89 @@ struct Probe {
     needs_traffic: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Answer {
     /// From the arrival of the probe until this answer.
     holding_time: Duration,
     written_bytes: u64,
     traffic: Option<Traffic>,
+    proven_rate: f64,
+}
+
+/// What the monitor derives from its probes.
+enum Purpose {
+    None,
+    ControlRate(RateController),
+    FindSlowSource { detector: SlowSourceDetector, next_search_time: Duration },
+}
+
+impl Purpose {
+    fn new(session: &Session, plan: &Plan) -> Self {
+        let links = plan.list_link_bytes();
+        let sources = &links[..session.roles.source_count];
+        if session.pace == Pace::Background {
+            let estimate = session.send_rate.get_estimate();
+            Self::ControlRate(RateController::new(estimate, sources, links[links.len() - 1]))
+        } else if session.can_replace_source {
+            let min_lag_bytes =
+                MIN_LAG_BLOCK_COUNT * plan.get_lane_count() * plan.get_block_bytes();
+            let planned_bytes = sources.iter().map(|link| link.sent);
+            let detector = SlowSourceDetector::new(planned_bytes, min_lag_bytes as u64);
+            Self::FindSlowSource { detector, next_search_time: Duration::ZERO }
+        } else {
+            Self::None
+        }
+    }
+
+    fn get_probe_interval(&self) -> Duration {
+        match self {
+            Self::None => IDLE_PROBE_INTERVAL,
+            Self::ControlRate(_) => RATE_PROBE_INTERVAL,
+            Self::FindSlowSource { .. } => TRAFFIC_PROBE_INTERVAL,
+        }
+    }
+
+    fn create_probe(&self, position: usize) -> Probe {
+        match self {
+            Self::None => Probe { estimate: None, needs_traffic: false },
+            Self::ControlRate(controller) => Probe {
+                estimate: Some(controller.get_estimate()),
+                needs_traffic: controller.needs_traffic(position),
+            },
+            Self::FindSlowSource { .. } => Probe { estimate: None, needs_traffic: true },
+        }
+    }
+
+    /// `now` counts from the first probes.
+    fn record_answer(
+        &mut self,
+        session: &Session,
+        now: Duration,
+        position: usize,
+        is_delayed: bool,
+        Answer { written_bytes, traffic, proven_rate, .. }: Answer,
+    ) -> Result<()> {
+        match self {
+            Self::None => {}
+            Self::ControlRate(controller) => {
+                controller.record_sample(position, Sample { is_delayed, written_bytes, traffic });
+                controller.adjust_rate(now, || session.meter.measure_traffic());
+                session.send_rate.set_estimate(controller.get_estimate());
+            }
+            Self::FindSlowSource { detector, next_search_time } => {
+                traffic.inspect(|&traffic| detector.record_traffic(position, traffic, proven_rate));
+                if now >= *next_search_time {
+                    *next_search_time = now + TRAFFIC_PROBE_INTERVAL / 2;
+                    if let Some(position) = detector.find_slow_source() {
+                        let peer = session.roles.participants[position].peer;
+                        tracing::info!(?now, "the rebuild has a slow source at {}", peer.address);
+                        return Err(TransferError::SlowSource(peer));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Runs this node's part, until `lanes_ended` is set on all sources.
@@ -75,17 +158,12 @@ pub async fn monitor_links(
         if roles.participants[monitor].peer != connections.get_local_peer() {
             return Ok(());
         }
-        let estimate = session.send_rate.get_estimate();
-        let controller = &Mutex::new(RateController::new(
-            estimate,
-            &plan.list_link_bytes()[..roles.source_count],
-            plan.list_link_bytes()[monitor],
-        ));
+        let purpose = &Mutex::new(Purpose::new(session, plan));
         let started_at = Instant::now();
         let probe_position = |position| async move {
             let (remote, key) = (roles.participants[position], create_key(position));
             let (mut stream, _) = connections.open_incoming(remote, key, buffer_bytes).await?;
-            probe_source(session, controller, started_at, &mut stream).await?;
+            probe_source(session, purpose, started_at, &mut stream).await?;
             connections.finish_incoming(stream).await
         };
         try_join_all((0..roles.source_count).map(probe_position)).await.map(drop)
@@ -112,8 +190,11 @@ async fn answer_probes(
         }
         let written_bytes = session.meter.outgoing.get_copied_bytes();
         let traffic = probe.needs_traffic.then(|| session.meter.measure_traffic());
+        let proven_rate = session.send_rate.get_estimate().get_proven_rate();
         let holding_time = arrival_time.elapsed().unwrap_or_default();
-        stream.write_message(&Some(Answer { holding_time, written_bytes, traffic })).await?;
+        stream
+            .write_message(&Some(Answer { holding_time, written_bytes, traffic, proven_rate }))
+            .await?;
     }
     stream.write_message(&None::<Answer>).await?;
     while stream.read_message::<Option<Probe>>().await?.is_some() {}
@@ -122,42 +203,32 @@ async fn answer_probes(
 
 async fn probe_source(
     session: &Session,
-    controller: &Mutex<RateController>,
+    purpose: &Mutex<Purpose>,
     started_at: Instant,
     stream: &mut Stream,
 ) -> Result<()> {
     set_timestamping(stream, true)?;
     let mut min_round_trip = Duration::MAX;
+    let interval = purpose.lock().expect(POISONED).get_probe_interval();
     loop {
-        let probe = {
-            let controller = controller.lock().expect(POISONED);
-            let estimate = (session.pace == Pace::Background).then(|| controller.get_estimate());
-            estimate.inspect(|&estimate| session.send_rate.set_estimate(estimate));
-            let needs_traffic = estimate.is_some() && controller.needs_traffic(stream.position);
-            Probe { estimate, needs_traffic }
-        };
+        let probe = purpose.lock().expect(POISONED).create_probe(stream.position);
         let sending_time = SystemTime::now();
         stream.write_message(&Some(probe)).await?;
         let arrival_time = wait_for_arrival(stream).await?;
-        let Some(Answer { holding_time, written_bytes, traffic }) = stream.read_message().await?
-        else {
-            break;
-        };
+        let Some(answer) = stream.read_message::<Option<Answer>>().await? else { break };
         // A step of either clock spoils one sample.
         let elapsed = arrival_time.duration_since(sending_time).ok();
-        if let Some(round_trip) = elapsed.and_then(|elapsed| elapsed.checked_sub(holding_time)) {
+        if let Some(round_trip) = elapsed.and_then(|it| it.checked_sub(answer.holding_time)) {
             min_round_trip = min_round_trip.min(round_trip);
             let is_delayed =
                 round_trip > min_round_trip.mul_f64(1.0 + JITTER_FRACTION) + MIN_QUEUEING_DELAY;
-            let sample = Sample { is_delayed, written_bytes, traffic };
-            tracing::trace!(stream.position, ?round_trip, ?sample, "a probe has returned");
-            let mut controller = controller.lock().expect(POISONED);
-            controller.record_sample(stream.position, sample);
-            controller.adjust_rate(started_at.elapsed(), || session.meter.measure_traffic());
+            tracing::trace!(stream.position, ?round_trip, ?answer, "a probe has returned");
+            let (mut purpose, now) = (purpose.lock().expect(POISONED), started_at.elapsed());
+            purpose.record_answer(session, now, stream.position, is_delayed, answer)?;
         }
         // All sources share one wake-up. Only a source's last message arrives without a probe.
-        let tick_count = started_at.elapsed().div_duration_f64(PROBE_INTERVAL) as u32 + 1;
-        let next_tick = started_at + PROBE_INTERVAL * tick_count;
+        let next_tick =
+            started_at + interval * (started_at.elapsed().div_duration_f64(interval) as u32 + 1);
         let _ = tokio::time::timeout_at(next_tick.into(), stream.socket.peek(&mut [0])).await;
     }
     stream.write_message(&None::<Probe>).await?;

@@ -68,6 +68,8 @@ pub async fn run_codewords(
             base_shards: Vec::from_iter(base_symbol.map(|symbol| (symbol_index, symbol))),
             expected_digest: None,
             pace: request.pace,
+            // A later restart would also lose the finished codewords.
+            can_replace_source: request.can_replace_source && codeword <= layout.codeword_count / 4,
             pieces: None,
         };
         let output = layout.get_symbol(codeword, output_index);

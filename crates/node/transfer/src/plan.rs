@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use respare_coding::SEGMENT_BYTES;
+
 use crate::layout::ShardLayout;
 use crate::selection::{Method, Selection};
 use crate::survey::Survey;
@@ -12,6 +14,9 @@ pub const BLOCK_SEGMENTS: usize = 4;
 const MAX_CHUNK_SEGMENTS: usize = 16;
 /// Shorter chunks are used to give each reducer this many per lane, which evens out their loads.
 const MIN_CHUNKS_PER_REDUCER: usize = 4;
+/// The same at full speed between hosts. The destinations' links are idle during the first block of each reducer,
+/// and the sources' links during the last.
+const MIN_REMOTE_CHUNKS_PER_REDUCER: usize = 16;
 /// A further lane is not worth its connections for fewer segments.
 const MIN_LANE_SEGMENTS: usize = 128;
 
@@ -23,6 +28,7 @@ pub struct Plan {
     /// The segment indexes whose results the reducers compute, in ascending order.
     reduced_indexes: Vec<usize>,
     lane_count: usize,
+    chunk_segments: usize,
     /// The chunks of each source, as ascending ranges of `reduced_indexes`. They are dealt out to
     /// the lanes in turn.
     chunks: Vec<Vec<Range<usize>>>,
@@ -36,16 +42,26 @@ impl Plan {
         surveys: &[Survey],
         is_incremental: bool,
         max_lane_count: usize,
+        needs_short_pipeline: bool,
     ) -> Self {
         let counts = layouts[surveys.len()..].iter().map(ShardLayout::get_segment_count);
         let segment_count = counts.max().unwrap_or(0);
         let selection = Selection::new(surveys, segment_count, is_incremental);
-        let reduced_indexes = (0..segment_count)
+        let reduced_indexes: Vec<_> = (0..segment_count)
             .filter(|&index| matches!(selection.methods[index], Method::Encode | Method::Delta))
             .collect();
         let lane_count = (segment_count / MIN_LANE_SEGMENTS).min(max_lane_count).max(1);
+        let min_chunk_count = if needs_short_pipeline {
+            MIN_REMOTE_CHUNKS_PER_REDUCER
+        } else {
+            MIN_CHUNKS_PER_REDUCER
+        };
+        let chunk_segments = (reduced_indexes.len()
+            / (surveys.len() * lane_count * min_chunk_count))
+            .clamp(1, MAX_CHUNK_SEGMENTS);
         let (chunks, loads) = (Vec::new(), Vec::new());
-        let mut plan = Self { layouts, selection, reduced_indexes, lane_count, chunks, loads };
+        let mut plan =
+            Self { layouts, selection, reduced_indexes, lane_count, chunk_segments, chunks, loads };
         (plan.chunks, plan.loads) = plan.assign_chunks();
         plan
     }
@@ -53,9 +69,7 @@ impl Plan {
     fn assign_chunks(&self) -> (Vec<Vec<Range<usize>>>, Vec<Load>) {
         let (source_count, segment_count) =
             (self.selection.inputs.len(), self.reduced_indexes.len());
-        let chunk_segments = (segment_count
-            / (source_count * self.lane_count * MIN_CHUNKS_PER_REDUCER))
-            .clamp(1, MAX_CHUNK_SEGMENTS);
+        let chunk_segments = self.chunk_segments;
         let mut loads: Vec<_> = (0..source_count)
             .map(|source| Load {
                 sent: self.count_bytes(source, &self.reduced_indexes) as i128,
@@ -91,6 +105,11 @@ impl Plan {
 
     pub fn get_lane_count(&self) -> usize {
         self.lane_count
+    }
+
+    /// Returns the most that a source sends in one turn.
+    pub fn get_block_bytes(&self) -> usize {
+        self.chunk_segments.min(BLOCK_SEGMENTS) * SEGMENT_BYTES
     }
 
     pub fn get_layout(&self, position: usize) -> &ShardLayout {
@@ -183,8 +202,6 @@ pub fn split_range(range: Range<usize>, max_length: usize) -> impl Iterator<Item
 
 #[cfg(test)]
 mod tests {
-    use respare_coding::SEGMENT_BYTES;
-
     use super::*;
     use crate::survey::{Change, SegmentState};
 
@@ -198,7 +215,7 @@ mod tests {
                 let survey = Survey { base_digest: None, runs: vec![(state, segment_count)] };
                 let (layouts, surveys) =
                     (vec![layout; source_count + 2], vec![survey; source_count]);
-                let plan = Plan::new(layouts, &surveys, false, max_lane_count);
+                let plan = Plan::new(layouts, &surveys, false, max_lane_count, false);
                 let counts =
                     plan.chunks.iter().map(|chunks| chunks.iter().map(Range::len).sum::<usize>());
                 assert_eq!(counts.max(), Some(segment_count.div_ceil(source_count)), "{plan:?}");

@@ -54,6 +54,15 @@ pub struct RateEstimate {
     remaining_hold_time: Duration,
 }
 
+impl RateEstimate {
+    /// Returns a rate that the stripe's links have carried.
+    pub fn get_proven_rate(&self) -> f64 {
+        let has_grown = self.rate > INITIAL_RATE;
+        let used_rate = if has_grown { self.rate / GROWTH_FACTOR * MIN_USED_FRACTION } else { 0.0 };
+        self.link_rate.unwrap_or(used_rate)
+    }
+}
+
 impl Default for RateEstimate {
     fn default() -> Self {
         let (hold_time, remaining_hold_time) = (MIN_HOLD_TIME, Duration::ZERO);

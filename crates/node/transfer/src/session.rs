@@ -38,6 +38,7 @@ pub struct Session {
     pub roles: Roles,
     pub connections: Arc<Connections>,
     pub pace: Pace,
+    pub can_replace_source: bool,
     pub pacing: Option<Pacing>,
     pub send_rate: SendRate,
     pub meter: TrafficMeter,
@@ -87,6 +88,7 @@ pub async fn run_transfer(
         roles,
         connections,
         pace: request.pace,
+        can_replace_source: request.can_replace_source,
         pacing,
         send_rate: resources.send_rate.clone(),
         meter: TrafficMeter::default(),
@@ -103,13 +105,16 @@ pub async fn run_transfer(
     let changed_bytes =
         roles.source.as_ref().map_or(0, |source| survey.count_changed_bytes(&source.shard));
     let surveyed = requested_at.elapsed();
-    let introduction = Introduction { thread_count, outlines, survey };
+    let introduction = Introduction { thread_count, is_sliced: is_sliced_source, outlines, survey };
     let (mut first_streams, mut introductions) = session.open_lane(0, introduction).await?;
     let started_at = Instant::now();
     let surveys = introductions.values_mut().map(|entry| std::mem::take(&mut entry.survey));
     let surveys: Vec<_> = surveys.collect();
     let is_incremental = agree_on_base(roles, &surveys, &mut first_streams).await?;
     let max_lane_count = introductions.values().map(|entry| entry.thread_count).min().unwrap_or(1);
+    // Slices cost the program more if their blocks are short.
+    let needs_short_pipeline =
+        !roles.is_on_one_address() && !introductions.values().any(|entry| entry.is_sliced);
     let worker_count = match is_copy(request) {
         true => introductions[&0].outlines.len().max(1),
         false => roles.source_count,
@@ -122,6 +127,7 @@ pub async fn run_transfer(
         &surveys,
         is_incremental,
         max_lane_count,
+        needs_short_pipeline,
     ));
     drop(surveys);
     let planned = requested_at.elapsed();

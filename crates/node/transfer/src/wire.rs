@@ -51,6 +51,7 @@ pub struct Opening {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Introduction {
     pub thread_count: usize,
+    pub is_sliced: bool,
     /// A worker outlines itself, and the first parity source outlines all absent workers.
     pub outlines: Vec<Outline>,
     pub survey: Survey,
@@ -143,7 +144,7 @@ mod tests {
         let key = StreamKey { transfer_fingerprint: 3, lane: 0, sender: 1, receiver: 2 };
         Opening {
             key,
-            introduction: Introduction { thread_count: 1, outlines, survey: Survey::default() },
+            introduction: Introduction { thread_count: 1, outlines, ..Introduction::default() },
         }
     }
 

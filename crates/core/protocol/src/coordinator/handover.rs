@@ -233,7 +233,7 @@ impl Coordinator {
         let mut results = successors.keys().chain(successors.values()).filter_map(get_result);
         let shard_bytes = state.saved.map_or(0, |saved| saved.statistics.max_node_state_bytes);
         let reason = match results.find_map(|result| result.as_ref().err()) {
-            Some(error) => error.clone(),
+            Some(error) => error.to_string(),
             None if elapsed < get_transfer_deadline(state, shard_bytes) => return None,
             None => "it missed its deadline".to_owned(),
         };

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use respare_types::ranks::{RankFailure, RankFailureKind};
+use respare_types::transfer::TransferError;
 use respare_types::{Generation, Incarnation, TransferId};
 
 use super::outages::is_failure_postponed;
@@ -160,6 +161,13 @@ impl Coordinator {
             return Some(Entry::CompleteRepair { stripe: stripe_index, id, duration });
         }
 
+        let slow_node = stripe.get_holders().find_map(|holder| match get_result(holder)? {
+            Err(TransferError::SlowSource(peer)) => Some(peer.incarnation),
+            _ => None,
+        });
+        if let Some(slow_node) = slow_node {
+            return Some(Entry::ReplaceSource { stripe: stripe_index, id, slow_node });
+        }
         let error = stripe.get_holders().find_map(|holder| get_result(holder)?.as_ref().err());
         let timer = self.recovery_timers.repairs.entry(stripe_index).or_default();
         let elapsed = timer.get_elapsed((id, error.is_some()), now);

@@ -87,6 +87,10 @@ impl JobState {
             Entry::CompleteRepair { stripe, id, duration } if self.is_repairing(stripe, id) => {
                 self.complete_repair(stripe, duration, events);
             }
+            Entry::ReplaceSource { stripe, id, slow_node } if self.is_repairing(stripe, id) => {
+                let (id, unreachable) = (self.allocate_transfer(), self.list_unreachable_members());
+                self.stripes[stripe as usize].replace_source(id, slow_node, &unreachable);
+            }
             Entry::RetryRepair { stripe, id, cause } if self.is_repairing(stripe, id) => {
                 self.counters.deadline_count += u32::from(cause == AbortCause::Deadline);
                 let id = self.allocate_transfer();

@@ -4,6 +4,8 @@
 //! If the worker is fenced, the speculation becomes the stripe's repair under the same transfer id,
 //! and its participants continue. See journal/speculative-rebuild.md.
 
+use std::collections::BTreeSet;
+
 use respare_types::event::Role;
 use respare_types::{Incarnation, TransferId};
 use serde::{Deserialize, Serialize};
@@ -39,8 +41,13 @@ impl Stripe {
             && self.slots[destination as usize].holder == Some(spare)
             && sources.iter().all(|&source| self.slots[source as usize].intact_since.is_some())
         {
-            self.repair =
-                Some(Repair { id, sources, destinations: vec![destination], failure_count: 0 });
+            self.repair = Some(Repair {
+                id,
+                sources,
+                destinations: vec![destination],
+                failure_count: 0,
+                slow_nodes: BTreeSet::new(),
+            });
         }
     }
 }

@@ -49,6 +49,8 @@ pub struct Repair {
     pub destinations: Vec<u32>,
     /// The failed attempts with the same nodes.
     pub failure_count: u32,
+    /// The former sources that have held back an attempt.
+    pub slow_nodes: BTreeSet<Incarnation>,
 }
 
 impl Slot {
@@ -126,12 +128,45 @@ impl Stripe {
         }
     }
 
+    /// Returns whether a rebuild from `sources` may be abandoned for a slow one among them. That
+    /// happens at most once per unused shard, and never after a failure.
+    pub(crate) fn can_replace_source(&self, sources: &[u32], destinations: &[u32]) -> bool {
+        let intact = self.select_shards(|slot| slot.intact_since.is_some());
+        let unused = intact.filter(|it| !sources.contains(it) && !destinations.contains(it));
+        let (failure_count, slow_count) =
+            self.repair.as_ref().map_or((0, 0), |it| (it.failure_count, it.slow_nodes.len()));
+        failure_count == 0 && unused.count() > slow_count
+    }
+
+    pub(super) fn replace_source(
+        &mut self,
+        id: TransferId,
+        slow_node: Incarnation,
+        unreachable: &BTreeSet<Incarnation>,
+    ) {
+        let Repair { failure_count, mut slow_nodes, .. } =
+            self.repair.take().expect("the stripe is being repaired");
+        // An unreachable shard can be the only unused one, and the attempt then keeps its sources.
+        let failure_count = failure_count + u32::from(!slow_nodes.insert(slow_node));
+        self.plan_sources(id, failure_count, slow_nodes, unreachable);
+    }
+
     /// Plans the rebuild of every lost shard that has a node. Successive failures rotate through
     /// the holders of parity, in case one of them is wrong. `unreachable` nodes are the last sources.
     pub(super) fn plan_repair(
         &mut self,
         id: TransferId,
         failure_count: u32,
+        unreachable: &BTreeSet<Incarnation>,
+    ) {
+        self.plan_sources(id, failure_count, BTreeSet::new(), unreachable);
+    }
+
+    fn plan_sources(
+        &mut self,
+        id: TransferId,
+        failure_count: u32,
+        slow_nodes: BTreeSet<Incarnation>,
         unreachable: &BTreeSet<Incarnation>,
     ) {
         let destinations: Vec<u32> = self
@@ -145,7 +180,8 @@ impl Stripe {
         parity.rotate_left(rotation);
         sources.extend(parity);
         sources.sort_by_key(|&index| {
-            self.slots[index as usize].holder.is_some_and(|holder| unreachable.contains(&holder))
+            let holder = self.slots[index as usize].holder;
+            [unreachable, &slow_nodes].map(|nodes| holder.is_some_and(|it| nodes.contains(&it)))
         });
         assert!(sources.len() >= self.get_source_count(), "the stripe cannot be decoded");
         sources.truncate(self.get_source_count());
@@ -155,6 +191,7 @@ impl Stripe {
             sources,
             destinations,
             failure_count,
+            slow_nodes,
         });
     }
 }

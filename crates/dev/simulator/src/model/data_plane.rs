@@ -186,6 +186,14 @@ impl Simulation<'_> {
             self.context.record_mark(Mark::BaseFailedChecksum, host);
             return self.decide_transfer(host, Err(TransferError::BaseShardCorrupt(shard_index)));
         }
+        let is_monitor =
+            own.destinations.last().is_some_and(|it| get_host_index(it.peer.incarnation) == host);
+        // The data plane can take any source for slow, since only the duration depends on that.
+        if own.can_replace_source && is_monitor && own.id.0.is_multiple_of(5) {
+            let peer = own.sources[self.context.random.usize(..own.sources.len())].peer;
+            self.context.record_mark(Mark::SlowSourceFound, host);
+            return self.decide_transfer(host, Err(TransferError::SlowSource(peer)));
+        }
         let participants = || own.sources.iter().chain(&own.destinations);
         let hosts =
             || participants().map(|participant| get_host_index(participant.peer.incarnation));

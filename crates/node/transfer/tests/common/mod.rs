@@ -114,6 +114,7 @@ pub fn create_request(
         base_shards: Vec::new(),
         expected_digest,
         pace: Pace::FullSpeed,
+        can_replace_source: false,
         pieces: None,
     }
 }

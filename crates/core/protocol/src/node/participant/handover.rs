@@ -70,6 +70,7 @@ impl<S: Clone> Participant<S> {
             base_shards: Vec::new(),
             expected_digest: (shard_index > 0).then_some(stripe.digest),
             pace: Pace::FullSpeed,
+            can_replace_source: false,
             pieces: None,
         })));
         self.transfer = Some(ActiveTransfer {

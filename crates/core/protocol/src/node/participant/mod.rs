@@ -11,6 +11,7 @@ use respare_types::event::Outcome;
 use respare_types::pieces::PieceLayout;
 use respare_types::ranks::{CheckpointMode, MemoryShortage, MessageCount, SnapshotSummary};
 use respare_types::transfer::TransferCommand;
+use respare_types::transfer::TransferError;
 use respare_types::{Epoch, Generation, Incarnation, Rank, TransferId};
 
 use super::links::Stall;
@@ -90,7 +91,7 @@ pub(super) struct Participant<S> {
     copy_peer: Option<Incarnation>,
     /// The sender of each damaged segment or frame since the last successful transfer.
     damage_senders: Vec<Incarnation>,
-    repair_result: Option<(TransferId, Result<Duration, String>)>,
+    repair_result: Option<(TransferId, Result<Duration, TransferError>)>,
     /// The saved epoch that the ranks of this generation resume and have not been given yet.
     awaited_restore: Option<Epoch>,
     /// The epoch of a corrupt shard that the supervisor may still hold, and has yet to report.

@@ -75,6 +75,8 @@ impl<S: Clone> Participant<S> {
                 base_shards: base_shards.collect(),
                 expected_digest: plan.is_repair.then_some(stripe.digest),
                 pace: if plan.is_repair { Pace::FullSpeed } else { state.get_encoding_pace() },
+                can_replace_source: plan.is_repair
+                    && stripe.can_replace_source(&plan.sources, &plan.destinations),
                 pieces,
             })));
             let started_at = context.clock;
@@ -149,7 +151,7 @@ impl<S: Clone> Participant<S> {
                     false => self.acknowledge_epoch(context, epoch, Some(outcome)),
                 }
             }
-            Err(error) if is_repair => self.repair_result = Some((id, Err(error.to_string()))),
+            Err(error) if is_repair => self.repair_result = Some((id, Err(error))),
             Err(error) => {
                 self.epoch_progress = Some((epoch, EpochProgress::Failed(error.to_string())))
             }
