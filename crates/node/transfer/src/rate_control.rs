@@ -98,13 +98,14 @@ impl Link {
 
     /// Returns the rate of the span in one direction, and the planned bytes of that direction.
     fn measure_rate(&self) -> Option<(f64, u64)> {
-        let [first, last] = self.delayed_span.filter(|_| self.has_span(STANDING_TIME / 2))?;
+        let [first, last] = self.delayed_span.filter(|_| self.has_span(STANDING_TIME * 3 / 4))?;
         let LinkBytes { sent, received } = self.planned_bytes;
         let (bytes, planned_bytes) = match sent as f64 > MIN_SENDING_FACTOR * received as f64 {
             true => (last.delivered_bytes.saturating_sub(first.delivered_bytes), sent),
             false => (last.arrived_bytes.saturating_sub(first.arrived_bytes), received),
         };
-        (bytes > 0).then(|| (bytes as f64 / (last.time - first.time).as_secs_f64(), planned_bytes))
+        (bytes > 0)
+            .then(|| (bytes as f64 / (last.end_time - first.time).as_secs_f64(), planned_bytes))
     }
 }
 
@@ -278,8 +279,12 @@ mod tests {
                 self.arrived_bytes = self.arrived_bytes.min(self.written_bytes);
                 queued_time += TICK * u32::from(is_queued);
                 let bytes = self.arrived_bytes as u64;
-                let traffic =
-                    Traffic { time: self.now, delivered_bytes: bytes, arrived_bytes: bytes };
+                let traffic = Traffic {
+                    time: self.now,
+                    end_time: self.now,
+                    delivered_bytes: bytes,
+                    arrived_bytes: bytes,
+                };
                 for position in 0..SOURCE_COUNT {
                     let sample = Sample {
                         is_delayed: is_queued || self.is_always_delayed,

@@ -43,7 +43,7 @@ pub struct SlowSourceDetector {
 
 fn compute_rate(first: Traffic, last: Traffic) -> f64 {
     let bytes = last.delivered_bytes.saturating_sub(first.delivered_bytes);
-    bytes as f64 / (last.time - first.time).as_secs_f64()
+    bytes as f64 / (last.end_time - first.time).as_secs_f64()
 }
 
 fn find_median(values: impl Iterator<Item = f64>) -> f64 {
@@ -125,7 +125,12 @@ mod tests {
             for (position, bytes) in bytes.iter_mut().enumerate() {
                 let rate = if position == 5 { get_rate(time.as_secs_f64()) } else { RATE };
                 *bytes = limit.min(*bytes + rate * 0.01);
-                let traffic = Traffic { time, delivered_bytes: *bytes as u64, arrived_bytes: 0 };
+                let traffic = Traffic {
+                    time,
+                    end_time: time,
+                    delivered_bytes: *bytes as u64,
+                    arrived_bytes: 0,
+                };
                 detector.record_traffic(position, traffic, proven_rate);
             }
             if let Some(position) = detector.find_slow_source() {

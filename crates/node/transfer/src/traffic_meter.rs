@@ -12,8 +12,9 @@ use tokio::net::TcpStream;
 /// The totals of one node.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Traffic {
-    /// Since the node's meter was created.
+    /// The start and the end of the measurement, since the node's meter was created.
     pub time: Duration,
+    pub end_time: Duration,
     /// Sent and acknowledged. A receiver can delay that until it reads.
     pub delivered_bytes: u64,
     /// Received, whether read or not.
@@ -35,13 +36,14 @@ impl Default for TrafficMeter {
 impl TrafficMeter {
     /// Makes one system call per socket.
     pub fn measure_traffic(&self) -> Traffic {
+        let time = self.created_at.elapsed();
         // Each count precedes its queues, so that a concurrent call lowers the result.
         let (written_bytes, read_bytes) =
             (self.outgoing.get_copied_bytes(), self.incoming.get_copied_bytes());
         let unacknowledged_bytes = self.outgoing.measure_queues(libc::TIOCOUTQ);
         let arrived_bytes = read_bytes + self.incoming.measure_queues(libc::FIONREAD);
         let delivered_bytes = written_bytes.saturating_sub(unacknowledged_bytes);
-        Traffic { time: self.created_at.elapsed(), delivered_bytes, arrived_bytes }
+        Traffic { time, end_time: self.created_at.elapsed(), delivered_bytes, arrived_bytes }
     }
 }
 
