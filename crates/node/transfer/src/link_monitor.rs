@@ -28,7 +28,7 @@ const TRAFFIC_PROBE_INTERVAL: Duration = Duration::from_millis(40);
 /// Nodes can disagree about a transfer's pace, so every transfer has a monitor.
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// By so many blocks per lane a slow source must lag.
-const MIN_LAG_BLOCK_COUNT: usize = 2;
+const MIN_LAG_BLOCK_COUNT: usize = 4;
 /// A probe is delayed if it takes this much longer than the fastest one, plus a fraction of that.
 const MIN_QUEUEING_DELAY: Duration = Duration::from_micros(300);
 const JITTER_FRACTION: f64 = 0.25;

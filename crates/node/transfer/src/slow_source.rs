@@ -12,8 +12,10 @@ use crate::traffic_meter::Traffic;
 const MIN_SPAN_TIME: Duration = Duration::from_millis(100);
 /// A source must be the last for this time.
 const MIN_LAG_TIME: Duration = Duration::from_millis(200);
+/// And for this fraction of the time of a new attempt, which outlasts retransmissions.
+const MIN_OBSERVED_FRACTION: f64 = 0.04;
 /// Its rate must be below this fraction of what the median source has shown.
-const MAX_RATE_FRACTION: f64 = 0.6;
+const MAX_RATE_FRACTION: f64 = 0.5;
 /// A new attempt takes this factor of the time that the median source needs, plus `RESTART_TIME`.
 const RESTART_FACTOR: f64 = 1.2;
 const RESTART_TIME: Duration = Duration::from_millis(200);
@@ -94,7 +96,7 @@ impl SlowSourceDetector {
         let restart_seconds = RESTART_FACTOR * max_bytes / peer_rate + RESTART_TIME.as_secs_f64();
         // A short pause looks like a slow link, so a later restart, which loses more, needs more time.
         let observed_seconds = (last.latest.time - first.time).as_secs_f64();
-        let lost_seconds = last.get_progress() * restart_seconds;
+        let lost_seconds = last.get_progress().max(MIN_OBSERVED_FRACTION) * restart_seconds;
         (rate < MAX_RATE_FRACTION * peer_rate
             && restart_seconds < remaining_seconds
             && observed_seconds >= lost_seconds)
@@ -141,10 +143,10 @@ mod tests {
     }
 
     #[test]
-    fn finds_a_source_at_a_third_of_the_rate_at_once() {
+    fn finds_a_source_at_a_third_of_the_rate_early() {
         for proven_rate in [0.0, RATE] {
             let (position, seconds) = run_rebuild(4e9, proven_rate, |_| RATE / 3.0).unwrap();
-            assert!(position == 5 && seconds < 0.4, "position {position} after {seconds} s");
+            assert!(position == 5 && seconds < 2.5, "position {position} after {seconds} s");
         }
     }
 
