@@ -103,6 +103,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 
 ## Output: staging
 
+- [The output benchmark](output-benchmark.md)
 - [Staging and publishing files](output-staging.md)
 - [Finding the written blocks](write-log.md)
 - [Writes that a restore falsified](write-guards.md)
@@ -139,6 +140,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 ## Launching, signals and ending
 
 - [Launching under Slurm](slurm-launch.md)
+- [PBS and host files](pbs-and-host-files.md)
 - [Moving a job to the next allocation](take-over.md)
 - [The end of a launch](launch-end-design.md)
 - [Who records the end of a job](job-ending.md)
