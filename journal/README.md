@@ -32,6 +32,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [CPU time per byte in the data plane](data-path-tuning.md)
 - [Where and when a background encoding runs](encoding-slices.md)
 - [Making bulk traffic yield to the program](pacing.md)
+- [Rebuilds beside a slow source](slow-sources.md)
 - [Incremental epochs](incremental-epochs.md)
 - [Packed snapshots and the measured budget](packed-images.md)
 - [Parity on the workers](parity-on-workers.md)

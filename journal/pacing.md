@@ -118,3 +118,32 @@ each at `net.core.rmem_max` and `net.core.wmem_max`. On a fast network, raise bo
 
 The kernel's timers transmit on arbitrary CPUs at arbitrary times. Since bb16144 the durations above become a quota of
 bytes per slice, and the first encodings are limited too; see [encoding-slices.md](encoding-slices.md).
+
+## Replaced: durations from earlier epochs
+
+**Problem.** On 64 machines with links of 158 MB/s, a background save cost the program its whole duration. The rules above need
+five epochs to settle, and then aim at 1.05 times the fastest save. At that load the senders meet at receivers all the time, so the
+queues stay full. A second of cost is worth 45 to 60 s of save time, so the trade was the wrong way round.
+
+**Chosen: half of the rate that a full link has carried** (`rate_control.rs`, `link_monitor.rs`). The last destination probes every
+source each 10 ms, and sends the stripe's rate with the probe. The rate starts at 8 MB/s and grows by half every 20 ms while it is used.
+A queue that delays every probe of a source for 100 ms proves that a link on that path is busy. So the most that one of those links
+has received in that time is a link's rate, and no stall of a thread can fake it. Nothing of this is in the replicated state.
+
+| Option | Result |
+|---|---|
+| The data streams' own round trips | Not built. A receiver that has unread data delays its acknowledgement for up to 40 ms. |
+| The program's step time | Not built. The first epoch has no undisturbed steps before it, and real programs have phases. |
+| Each node steers alone | Not built. Once the first nodes slow down, the others see no standing queue, and go on sending in bursts. |
+| Probes that are timed by the threads | Not built. A lane sleeps for up to 11 ms. With the kernel's timestamps, an empty path measures 15 to 90 us under a load of 120. |
+| The link's rate from acknowledged bytes, median of the delayed sources | 0.7 to 33 MB/s on links of 20 MB/s, and saves of up to 5 times the links' time. |
+| **From arrived bytes, maximum of the delayed links and the monitor's** | 19.6 to 21.0 MB/s, and 6.7 once. A decrease now needs a queue of 400 ms. |
+
+I had expected the senders' view to suffice. It failed in two ways. Delayed acknowledgements first hide bytes and then add them. And
+a queue at the parity node delays all probes while the workers' links are nearly idle, so each measurement lowered the rate again.
+
+**Results in turn.** All reducers complete a block at the same time, so a parity node got 16 to 64 blocks at once, whatever the rate.
+Between hosts, each reducer now sends its results at another turn of its next block. I did not measure this by itself.
+
+**Limits.** A link that becomes much slower between two epochs first gets the socket buffers' contents at the old rate. A queue of
+under 0.3 ms is not seen. The probes have the bulk priority, so a network that serves the program first still gets the slower save.

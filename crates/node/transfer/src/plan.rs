@@ -50,12 +50,12 @@ impl Plan {
         let reduced_indexes: Vec<_> = (0..segment_count)
             .filter(|&index| matches!(selection.methods[index], Method::Encode | Method::Delta))
             .collect();
-        let (min_chunk_count, min_lane_segments) = match needs_short_pipeline {
-            true => (MIN_REMOTE_CHUNKS_PER_REDUCER, MIN_REMOTE_CHUNKS_PER_REDUCER * surveys.len()),
-            false => (MIN_CHUNKS_PER_REDUCER, 0),
+        let lane_count = (segment_count / MIN_LANE_SEGMENTS).min(max_lane_count).max(1);
+        let min_chunk_count = if needs_short_pipeline {
+            MIN_REMOTE_CHUNKS_PER_REDUCER
+        } else {
+            MIN_CHUNKS_PER_REDUCER
         };
-        let lane_count =
-            (segment_count / min_lane_segments.max(MIN_LANE_SEGMENTS)).min(max_lane_count).max(1);
         let chunk_segments = (reduced_indexes.len()
             / (surveys.len() * lane_count * min_chunk_count))
             .clamp(1, MAX_CHUNK_SEGMENTS);
