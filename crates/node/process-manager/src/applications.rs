@@ -117,6 +117,12 @@ pub fn list_programs(words: &[OsString]) -> Result<Vec<OsString>, ApplicationErr
     Ok(parse_sections(words)?.into_iter().map(|application| application.program).collect())
 }
 
+/// Returns the sum of the `-n` options of `words`, if each program has one.
+pub fn sum_rank_counts(words: &[OsString]) -> Option<u32> {
+    let mut counts = parse_sections(words).ok()?.into_iter().map(|it| it.ranks.end);
+    counts.try_fold(0_u32, |sum, count| sum.checked_add(count).filter(|_| count > 0))
+}
+
 /// Parses `[OPTIONS] PROGRAM ARGS : OPTIONS PROGRAM ARGS ...`.
 pub fn parse_applications(
     words: &[OsString],
@@ -184,6 +190,16 @@ mod tests {
         assert_eq!(parse_text("-n 2 a x : -np 3 b y").unwrap(), ["0..2 a x", "2..5 b y"]);
         assert_eq!(parse_text("a x : -n 1 b y").unwrap(), ["0..4 a x", "4..5 b y"]);
         assert_eq!(parse_text("--np 1 a x : b -y").unwrap(), ["0..1 a x", "1..5 b -y"]);
+    }
+
+    #[test]
+    fn rank_count_follows_only_from_complete_counts() {
+        let sum_counts =
+            |text: &str| sum_rank_counts(&Vec::from_iter(text.split(' ').map(Into::into)));
+        assert_eq!(
+            ["-n 2 a : -np 3 b", "-n 2 a : b", "a -n 2"].map(sum_counts),
+            [Some(5), None, None]
+        );
     }
 
     #[test]

@@ -21,6 +21,7 @@ mod scaling_tests;
 
 pub use applications::{
     Application, ApplicationError, list_programs, list_rank_groups, parse_applications,
+    sum_rank_counts,
 };
 pub use cleanup::remove_orphaned_segments;
 pub use context::{ManagerFailure, SECONDARY_FAILURE_DELAY};

@@ -7,7 +7,7 @@
 //! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `patch_writer`, `sealed_content`, `durability`, `progress`, `rename_records`, `directory_attributes`, `input_permissions`, `foreign_groups`, `group_sources`, `identity`, `identity_tables`, `publishing_lock`, `replacement`, `open_paths`, `remote`, `retention` |
 //! | Other writers lose nothing | `revision`, `other_writers`, `appends`, `displaced_files`, `fenced_publisher`, `late_publication`, `late_conflict`, `exclusive_names`, `directory_inodes`, `outside_directory_changes` |
 //! | Every version of a file is shown in order | `journal`, `versions`, `replay`, `replay_writer`, `version_content` |
-//! | Stdout is published | `stdout_publisher`, `merger`, `last_stdout`, `log_replacement`, `spool`, `blocking_writer` |
+//! | Stdout is published | `stdout_publisher`, `merger`, `rank_label`, `last_stdout`, `log_replacement`, `spool`, `blocking_writer` |
 //! | File operations that all hosts see alike | `directory`, `long_markers`, `attributes`, `extended_attributes`, `file_copy`, `holes`, `file_layout`, `nfs`, `change_time`, `clock_offset`, `shared_log` |
 
 pub mod appends;
@@ -71,6 +71,7 @@ pub mod publication_marker;
 mod published_renames;
 pub mod publisher;
 pub mod publishing_lock;
+pub mod rank_label;
 pub mod recent_stdout;
 pub mod record;
 mod record_refresh;

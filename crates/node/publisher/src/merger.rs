@@ -11,6 +11,7 @@ use respare_types::{Rank, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::last_stdout::EpochStage;
+use crate::rank_label::RankLabel;
 use crate::spool::{Spool, SpooledBytes};
 
 /// A longer line, such as binary data, is divided into lines of this length.
@@ -63,6 +64,8 @@ impl StdoutUpdate {
 ///
 /// Updates may be repeated, and may arrive in any order.
 pub struct StdoutMerger {
+    /// It must be equal for all processes that continue one merged text.
+    pub label: Option<RankLabel>,
     state: MergerState,
     unprinted: BTreeMap<TextKey, SpooledBytes>,
     spool: Spool,
@@ -84,6 +87,8 @@ pub struct MergerState {
     early_updates: HashMap<u32, Vec<StdoutUpdate>>,
     streams: BTreeMap<Rank, RankStream>,
     has_closed_gap: bool,
+    /// With a label, the rank whose line the merged text has not ended.
+    open_line_rank: Option<Rank>,
     /// The length of the merged text so far.
     pub merged_bytes: u64,
     /// The merged text before this offset is not written, since another process has printed it.
@@ -101,13 +106,23 @@ impl MergerState {
             early_updates: HashMap::new(),
             streams: BTreeMap::new(),
             has_closed_gap: false,
+            open_line_rank: None,
             merged_bytes: 0,
             skipped_bytes: 0,
             held_bytes: 0,
         }
     }
 
-    fn write_text(&mut self, text: &[u8], writer: &mut impl Write) -> io::Result<()> {
+    fn write_text(
+        &mut self,
+        (rank, text): (Rank, Vec<u8>),
+        label: Option<&RankLabel>,
+        writer: &mut impl Write,
+    ) -> io::Result<()> {
+        let text = match label {
+            Some(label) => label.label_lines(rank, &text, &mut self.open_line_rank),
+            None => text,
+        };
         let start = self.skipped_bytes.saturating_sub(self.merged_bytes).min(text.len() as u64);
         self.merged_bytes += text.len() as u64;
         writer.write_all(&text[start as usize..])
@@ -159,6 +174,7 @@ impl StdoutMerger {
     /// Continues from `state`. The caller adds that merger's held text with [`Self::hold_text`].
     pub fn resume(state: MergerState, spool_directory: &Path) -> Self {
         Self {
+            label: None,
             state: MergerState { held_bytes: 0, ..state },
             unprinted: BTreeMap::new(),
             spool: Spool::new(spool_directory),
@@ -196,15 +212,17 @@ impl StdoutMerger {
         // Nothing can precede the text of rank 0 in the current step, which may last the whole job.
         let limit = (self.get_watermark(), Rank(0), u64::MAX);
         while let Some(entry) = self.unprinted.first_entry().filter(|entry| *entry.key() < limit) {
-            let text = self.spool.read(entry.get())?;
+            let (rank, text) = (entry.key().1, self.spool.read(entry.get())?);
             self.spool.release(entry.remove());
             self.state.held_bytes -= text.len() as u64;
-            self.state.write_text(&text, writer)?;
+            self.state.write_text((rank, text), self.label.as_ref(), writer)?;
         }
         if self.is_complete() {
-            let streams = self.state.streams.values_mut().filter(|stream| !stream.may_lack_text);
-            for line in Vec::from_iter(streams.map(|it| std::mem::take(&mut it.partial_line))) {
-                self.state.write_text(&line, writer)?;
+            let streams = self.state.streams.iter_mut().filter(|(_, stream)| !stream.may_lack_text);
+            for line in Vec::from_iter(
+                streams.map(|(&rank, it)| (rank, std::mem::take(&mut it.partial_line))),
+            ) {
+                self.state.write_text(line, self.label.as_ref(), writer)?;
             }
         }
         writer.flush()

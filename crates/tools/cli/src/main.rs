@@ -6,6 +6,7 @@ mod console;
 mod demo;
 mod detached;
 mod domains;
+mod drop_in;
 mod events;
 mod executables;
 mod finish_command;
@@ -53,6 +54,11 @@ enum Command {
     Demo(demo::DemoArguments),
     /// Run the job: on the hosts of a Slurm job, a PBS job or a host file, or else as a whole cluster on this host.
     Run(run::RunArguments),
+    /// Like `run`, with the command line of mpiexec.
+    #[command(visible_alias = "mpirun")]
+    Mpiexec(drop_in::DropInArguments),
+    /// Like `run`, with the command line of srun.
+    Srun(drop_in::DropInArguments),
     /// Run one node of a multi-host job. Use the same command on every host.
     Agent(agent::AgentArguments),
     /// Check that a program gives the same results when it is restored from checkpoints.
@@ -143,7 +149,7 @@ fn main() -> ExitCode {
     }
     let result = match InternalCommand::has_subcommand(&name) {
         true => run_internal_command(InternalCommand::parse()),
-        false => run_command(&Command::command().get_matches()),
+        false => run_command(&parse_arguments()),
     };
     let has_task_error = result.is_err()
         && ["agent", "run"].contains(&&*name)
@@ -156,6 +162,21 @@ fn main() -> ExitCode {
         delay_exit_of_slurm_task();
     }
     exit_code
+}
+
+/// The default of `--ranks` is the sum of the programs' `-n`.
+fn parse_arguments() -> clap::ArgMatches {
+    let find_default = || {
+        let matches = Command::command().ignore_errors(true).try_get_matches().ok()?;
+        let (name, matches) = matches.subcommand()?;
+        let words = matches.try_get_raw("command").ok()??.map(Into::into);
+        let rank_count = respare_process_manager::sum_rank_counts(&Vec::from_iter(words))?;
+        ["run", "agent", "verify"].contains(&name).then(|| (name.to_owned(), rank_count))
+    };
+    let Some((name, rank_count)) = find_default() else { return Command::command().get_matches() };
+    let default_value: &str = rank_count.to_string().leak();
+    let set_default = |option: clap::Arg| option.required(false).default_value(default_value);
+    Command::command().mut_subcommand(name, |it| it.mut_arg("ranks", set_default)).get_matches()
 }
 
 fn initialize_logging(is_agent: bool) {
@@ -181,6 +202,8 @@ fn run_command(matches: &clap::ArgMatches) -> anyhow::Result<ExitCode> {
         Command::Run(arguments) => {
             run::run_job(arguments, matches.subcommand_matches("run").expect("it was parsed"))
         }
+        Command::Mpiexec(arguments) => drop_in::execute_run(&arguments, drop_in::translate_mpiexec),
+        Command::Srun(arguments) => drop_in::execute_run(&arguments, drop_in::translate_srun),
         Command::Agent(arguments) => agent::run_node(arguments),
         Command::Verify(arguments) => verify::verify_program(
             &arguments,

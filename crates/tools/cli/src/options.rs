@@ -37,7 +37,7 @@ const MINIMUM_FAILURE_TIMEOUT: Duration = Duration::from_millis(50);
 /// The shape of a job.
 #[derive(Clone, Copy, Debug, clap::Args, Serialize, Deserialize)]
 pub struct LayoutOptions {
-    /// The number of ranks.
+    /// The number of ranks. It can be omitted if each program has -n.
     #[arg(long, value_name = "N")]
     pub ranks: u32,
     /// The ranks on each worker node; the last node may hold fewer. In a Slurm allocation, the

@@ -7,6 +7,7 @@ use crate::options::JobOptions;
 use crate::remote::Placement;
 use crate::run::HostOptions;
 use crate::values::parse_duration_or_zero;
+use respare_publisher::rank_label::RankLabel;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -62,6 +63,9 @@ pub struct NodeOptions {
     /// the nodes that Slurm sets to DRAIN.
     #[arg(long)]
     pub spares_on_demand: bool,
+    /// With `respare run`, begin each line of stdout with this text, in which `%t` or `%4t` is the rank.
+    #[arg(long, value_name = "FORMAT", help_heading = None)]
+    pub label_stdout: Option<RankLabel>,
     /// With `respare run`, a shell command that starts at most once, after the output is complete, also
     /// if the batch host is lost. RESPARE_EXIT_STATUS has the job's exit status.
     #[arg(long, value_name = "COMMAND", help_heading = None)]

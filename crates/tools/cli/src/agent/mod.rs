@@ -44,10 +44,15 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         !arguments.node.spares_on_demand || arguments.join || arguments.launcher_port.is_some(),
         "--spares-on-demand needs `respare run`; with `respare agent`, use --spare-command"
     );
-    anyhow::ensure!(
-        arguments.node.on_finish.is_none() || arguments.join || arguments.launcher_port.is_some(),
-        "--on-finish needs `respare run`"
-    );
+    for (option, is_given) in [
+        ("--on-finish", arguments.node.on_finish.is_some()),
+        ("--label-stdout", arguments.node.label_stdout.is_some()),
+    ] {
+        anyhow::ensure!(
+            !is_given || arguments.join || arguments.launcher_port.is_some(),
+            "{option} needs `respare run`"
+        );
+    }
     anyhow::ensure!(
         !arguments.node.hosts.is_given() || arguments.launcher_port.is_some(),
         "--hosts, --host-file and --remote-start need `respare run`; with `respare agent`, use --seeds"

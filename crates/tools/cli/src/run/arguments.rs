@@ -7,6 +7,7 @@ use respare_types::Layout;
 
 use super::scheduler::BatchJob;
 use crate::agent::NodeOptions;
+use crate::binding::Binding;
 use crate::options::JobOptions;
 
 #[derive(clap::Args)]
@@ -57,7 +58,11 @@ impl RunArguments {
             !self.node.spares_on_demand,
             "--spares-on-demand needs a Slurm allocation of several nodes; on one host, use --replace-nodes"
         );
-        if let Some(id) = HOST_OPTIONS.iter().find(|id| is_option_given(matches, id)) {
+        // Ranks on one host are never bound.
+        let is_honoured = |id| id == "bind" && self.node.bind == Binding::None;
+        if let Some(id) =
+            HOST_OPTIONS.iter().find(|&&id| is_option_given(matches, id) && !is_honoured(id))
+        {
             bail!(
                 "--{} needs a Slurm allocation of several nodes, another source of hosts, or `respare agent`",
                 id.replace('_', "-")

@@ -168,6 +168,7 @@ pub fn run_job(
         worker_count: options.get_layout().get_worker_count(),
         spool_directory: options.output_directory.join(HIDDEN_DIRECTORY),
         is_journaled: scheduler.is_some(),
+        label: arguments.node.label_stdout.clone(),
     };
     let is_take_over = take_over.is_some();
     let printer = std::thread::spawn(move || {

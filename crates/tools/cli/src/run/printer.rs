@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use respare_publisher::last_stdout::LastStdout;
+use respare_publisher::rank_label::RankLabel;
 use respare_publisher::{
     SpoolReader, SpoolWriter, StdoutMerger, StdoutUpdate, create_spooled_pipe,
 };
@@ -51,6 +52,7 @@ pub struct PrinterSettings {
     pub spool_directory: PathBuf,
     /// Whether the job outlives this host, so that the journal needs every update.
     pub is_journaled: bool,
+    pub label: Option<RankLabel>,
 }
 
 /// What the merger's thread shares with the one that writes to stdout.
@@ -210,7 +212,8 @@ fn tolerate_outage(result: io::Result<()>) -> io::Result<()> {
 }
 
 impl Printer {
-    fn start(settings: &PrinterSettings, files: JournalFiles, merger: StdoutMerger) -> Self {
+    fn start(settings: &PrinterSettings, files: JournalFiles, mut merger: StdoutMerger) -> Self {
+        merger.label.clone_from(&settings.label);
         let (reader, writer) = create_spooled_pipe(&settings.spool_directory);
         let printed_bytes = merger.get_state().skipped_bytes;
         let (progress, files) =
@@ -324,7 +327,7 @@ pub fn print_stdout(
     inputs: Receiver<PrinterInput>,
     last_stdout: &mut LastStdout,
 ) -> anyhow::Result<bool> {
-    let &PrinterSettings { worker_count, ref spool_directory, is_journaled } = settings;
+    let &PrinterSettings { worker_count, ref spool_directory, is_journaled, .. } = settings;
     let mut queue = InputQueue {
         inputs,
         last_stdout,
