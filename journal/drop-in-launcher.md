@@ -17,7 +17,7 @@ A flag is ignored only if respare always does what it asks for. One that would m
 `--map-by node` or `-m cyclic`, is refused, since the grouping decides the order of MPI's reductions. Flags that only move a rank
 among its node's cores are mapped to the nearest `--bind`.
 
-`--label` could have been refused, but CIME passes it on two of its main machines. The merger applies it, since it alone knows each
+`--label` could have been refused, but three lines of CESM's machine files pass it. The merger applies it, since it alone knows each
 line's rank, and the ranks' logs stay as the program wrote them.
 
 ## Results

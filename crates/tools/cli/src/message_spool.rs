@@ -112,6 +112,11 @@ impl SpoolReader {
     }
 }
 
+/// Passes every message of the spool in `directory` to `deliver`.
+pub fn read_spool(directory: &Path, deliver: impl FnMut(AgentMessage)) -> anyhow::Result<()> {
+    read_new_records(directory, &mut HashMap::new(), deliver).map(drop)
+}
+
 /// Returns whether there was any record after `offsets`, and advances those.
 fn read_new_records(
     directory: &Path,

@@ -4,6 +4,7 @@ if [ -z "${IS_IN_HOST_NAMESPACES:-}" ]; then
     IS_IN_HOST_NAMESPACES=1 exec timeout --signal=KILL 200 \
         unshare --pid --net --uts --ipc --fork --mount-proc --kill-child bash -c 'bash "$@"; exit $?' bash "$0" "$@"
 fi
+source "$(dirname "${BASH_SOURCE[0]}")/expectations.sh"
 
 # start_hosts HOST_COUNT: the hosts are n0, n1 and so on. Each has its own address, host name, processes and /dev/shm.
 start_hosts() {
@@ -85,18 +86,4 @@ import json, sys
 events = [json.loads(line) for line in open(sys.argv[1]) if line.endswith("\n")]
 hosts = {event["node"]: event["host"] for event in events if event["event"] == "host_identified"}
 print(max(hosts[event["node"]] for event in events if event["event"] == "rank_started"))' "$1"
-}
-
-# expect_equal LABEL ACTUAL EXPECTED
-expect_equal() {
-    [ "$2" != "$3" ] || return 0
-    printf '%s: WRONG: %s, expected %s\n' "$1" "$2" "$3"
-    failure_count=$((failure_count + 1))
-}
-
-# expect_refusal TEXT COMMAND...: the command must exit with status 2, and print TEXT.
-expect_refusal() {
-    local status=0 message
-    message=$("${@:2}" 2>&1 < /dev/null) || status=$?
-    [[ $status = 2 && $message == *"$1"* ]] || expect_equal "${*:2}" "status $status: $message" "status 2: $1"
 }

@@ -5,7 +5,7 @@ use crate::domains::DomainOptions;
 use crate::network::ListenOptions;
 use crate::options::JobOptions;
 use crate::remote::Placement;
-use crate::run::HostOptions;
+use crate::run::{HostOptions, parse_run_id};
 use crate::values::parse_duration_or_zero;
 use respare_publisher::rank_label::RankLabel;
 use std::path::PathBuf;
@@ -63,6 +63,10 @@ pub struct NodeOptions {
     /// the nodes that Slurm sets to DRAIN.
     #[arg(long)]
     pub spares_on_demand: bool,
+    /// With `respare run`, a key that makes the command safe to repeat: if the run with this key in the current
+    /// directory has finished, print its stdout and exit with its status; if it is running, take it over.
+    #[arg(long, value_name = "KEY", value_parser = parse_run_id, help_heading = None)]
+    pub run_id: Option<String>,
     /// With `respare run`, begin each line of stdout with this text, in which `%t` or `%4t` is the rank.
     #[arg(long, value_name = "FORMAT", help_heading = None)]
     pub label_stdout: Option<RankLabel>,

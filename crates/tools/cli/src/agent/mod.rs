@@ -46,6 +46,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     );
     for (option, is_given) in [
         ("--on-finish", arguments.node.on_finish.is_some()),
+        ("--run-id", arguments.node.run_id.is_some()),
         ("--label-stdout", arguments.node.label_stdout.is_some()),
     ] {
         anyhow::ensure!(
@@ -205,6 +206,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
             && (arguments.secret_file.is_none() || launcher_address.is_some()))
         .then(|| secret.clone()),
         is_part_of_launch,
+        has_run_id: arguments.node.run_id.is_some(),
         owner_step: step.clone().filter(|_| is_part_of_launch),
         launch: take_over.map(|(_, launch)| launch),
         job: OnceLock::new(),

@@ -36,6 +36,7 @@ pub struct DirectReporter {
     pub allow_continuation: bool,
     /// Whether this agent is among those that start the job together, or take it over.
     pub is_part_of_launch: bool,
+    pub has_run_id: bool,
     /// The step of this agent, if it is part of a launch.
     pub owner_step: Option<SlurmStep>,
     /// Present with `--take-over`.
@@ -104,7 +105,13 @@ impl Reporter for DirectReporter {
         }
         self.has_reported_end
             .fetch_or(matches!(record.event, Event::JobFinished { .. }), Ordering::Relaxed);
-        if !self.send_to_launcher(&AgentMessage::from_event(&record)) {
+        let is_delivered = self.send_to_launcher(&AgentMessage::from_event(&record));
+        if let Some(&job) = self.job.get()
+            && (self.has_run_id || self.link.is_some() && !is_delivered)
+        {
+            crate::run::record_stop_request(&self.output_directory, job, &record.event);
+        }
+        if !is_delivered {
             self.events.lock().expect("no writer panics").write_event(&record);
         }
     }

@@ -5,6 +5,7 @@ use clap::ArgMatches;
 use clap::parser::ValueSource;
 use respare_types::Layout;
 
+use super::run_id::Attempt;
 use super::scheduler::BatchJob;
 use crate::agent::NodeOptions;
 use crate::binding::Binding;
@@ -21,7 +22,7 @@ pub struct RunArguments {
     pub(super) join: bool,
     /// Move the job that runs in the current directory or in --output-directory to this command's nodes.
     /// Without such a job, exit with status 69.
-    #[arg(long, conflicts_with = "join")]
+    #[arg(long, conflicts_with_all = ["join", "run_id"])]
     pub(super) take_over: bool,
     /// Start a new spare for each dead node, as a repair would.
     #[arg(long)]
@@ -29,6 +30,9 @@ pub struct RunArguments {
     /// Put every N consecutive nodes into one failure domain. A replacement takes the dead node's.
     #[arg(long, value_name = "N")]
     pub(super) nodes_per_domain: Option<std::num::NonZeroU32>,
+    /// The start of a `--run-id` that this command has claimed.
+    #[arg(skip)]
+    pub(super) attempt: Option<Attempt>,
     #[command(flatten)]
     pub(super) job: JobOptions,
     #[command(flatten, next_help_heading = "On several hosts")]

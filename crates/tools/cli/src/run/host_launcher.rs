@@ -54,6 +54,7 @@ pub(super) fn list_forwarded_arguments(
     }
     words.extend(std::env::args_os().skip(2));
     if arguments.take_over
+        && arguments.node.run_id.is_none()
         && let Some(index) = words.iter().position(|word| word == "--take-over")
     {
         words.remove(index);
@@ -98,7 +99,7 @@ pub async fn run_on_hosts(
     crate::host::raise_descriptor_limit()?;
     let listener = bind_all_interfaces().context("cannot listen for the agents")?;
     let mut observer = JobObserver::start(
-        options,
+        arguments,
         events,
         stdout,
         Secret::from_bytes(&secret),

@@ -106,8 +106,7 @@ impl<'a> Launcher<'a> {
         process::set_child_subreaper(Some(process::getpid()))?;
         let (secret, listener) =
             (Secret::from_bytes(&settings.secret), bind_listener(settings.address)?);
-        let observer =
-            JobObserver::start(&arguments.job, events, stdout, secret, listener, take_over)?;
+        let observer = JobObserver::start(arguments, events, stdout, secret, listener, take_over)?;
         let NodeOptions { stop_margin, .. } = arguments.node;
         let stop_signal = arguments.job.stop_signal;
         let has_default_margin = |job: &BatchJob| stop_signal.is_some() || job.has_commands();

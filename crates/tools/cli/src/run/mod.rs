@@ -15,6 +15,7 @@ mod printer;
 mod remote_hosts;
 mod remote_run;
 mod risk;
+mod run_id;
 mod scheduler;
 mod signal_relay;
 mod signal_step;
@@ -24,6 +25,7 @@ mod stderr_writers;
 mod stdout_journal;
 mod take_over;
 
+use std::path::Path;
 use std::process::ExitCode;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -34,8 +36,8 @@ use respare_publisher::directory::{
     HIDDEN_DIRECTORY, OutputDirectory, STDOUT_DIRECTORY, generate_unique_name,
 };
 use respare_publisher::last_stdout::LastStdout;
-use respare_types::Layout;
 use respare_types::event::{EventRecord, Outcome};
+use respare_types::{JobId, Layout};
 
 use crate::events::EventWriter;
 use crate::finish_command::{claim_as_launcher, run_finish_command};
@@ -51,6 +53,8 @@ pub use launcher_step::{LAUNCHER_TASK_SUBCOMMAND, run_launcher_task};
 pub use local_agent::{LOCAL_AGENT_SUBCOMMAND, run_local_agent};
 use observer::{Ending, JobResult};
 pub use remote_hosts::HostOptions;
+use run_id::{Continuation, RunRecord};
+pub use run_id::{parse_run_id, record_stop_request};
 pub use signal_step::{SIGNAL_TASK_SUBCOMMAND, run_signal_task};
 pub use spare_jobs::{REQUEST_SUBCOMMAND, RequestArguments, request_spare};
 pub use take_over::HANDED_OVER_STATUS;
@@ -106,15 +110,23 @@ pub fn run_job(
         _ => None,
     };
     let launcher_lock = script_pid.map(batch_script::LauncherLock::acquire).transpose()?;
-    let mut take_over = None;
-    if arguments.take_over {
-        let Some(found) = TakeOver::find_job(&mut arguments.job)? else {
-            return Ok(take_over::report_missing_job());
-        };
-        if !has_ranks_per_node {
-            arguments.job.layout.ranks_per_node = found.ranks_per_node;
+    let (mut take_over, job_name) = (None, generate_unique_name("run"));
+    let run_id = arguments.node.run_id.as_deref();
+    let run_record = run_id.map(|key| RunRecord::open_record(key, &arguments)).transpose()?;
+    if let Some(record) = &run_record {
+        match record.choose_continuation(&mut arguments, &job_name)? {
+            Continuation::Exit(exit_code) => return Ok(exit_code),
+            Continuation::TakeOver(found) => (take_over, arguments.take_over) = (Some(found), true),
+            Continuation::Start(attempt) => arguments.attempt = Some(attempt),
         }
-        take_over = Some(found);
+    } else if arguments.take_over {
+        take_over = TakeOver::find_job(&mut arguments.job)?;
+        if take_over.is_none() {
+            return Ok(take_over::report_missing_job());
+        }
+    }
+    if let Some(found) = take_over.as_ref().filter(|_| !has_ranks_per_node) {
+        arguments.job.layout.ranks_per_node = found.ranks_per_node;
     }
     let take_over = take_over.as_ref();
     let mut scheduler = scheduler::find_scheduler(&arguments)?;
@@ -140,13 +152,14 @@ pub fn run_job(
     };
     if take_over.is_none() {
         arguments.job.finish_earlier_jobs(true)?;
-        arguments.job.choose_output_directory(&generate_unique_name("run"))?;
+        arguments.job.choose_output_directory(&job_name)?;
         let options = &arguments.job;
         options.release_output_directory(crate::job_directory::AGENT_EXIT_TIMEOUT)?;
         respare_publisher::check_output_directory(
             &options.output_directory,
             options.allow_continuation,
         )?;
+        run_record.iter().try_for_each(|record| record.check_command(&arguments, true))?;
     }
     if arguments.node.spares_on_demand {
         repeat_during_outage(outage_timeout, || {
@@ -167,7 +180,8 @@ pub fn run_job(
     let settings = printer::PrinterSettings {
         worker_count: options.get_layout().get_worker_count(),
         spool_directory: options.output_directory.join(HIDDEN_DIRECTORY),
-        is_journaled: scheduler.is_some(),
+        is_journaled: scheduler.is_some() || run_record.is_some(),
+        is_repeatable: run_record.is_some(),
         label: arguments.node.label_stdout.clone(),
     };
     let is_take_over = take_over.is_some();
@@ -219,7 +233,10 @@ pub fn run_job(
             crate::console::print_diagnostic("the take-over is cancelled");
             return Ok(crate::console::get_signal_exit_code(*signal));
         }
-        Ending::MissedJob => return Ok(take_over::report_missing_job()),
+        Ending::MissedJob => {
+            let exit_code = run_record.map_or(Ok(None), |it| it.print_missed_result(&arguments))?;
+            return Ok(exit_code.unwrap_or_else(take_over::report_missing_job));
+        }
         Ending::Detached(signal) => {
             crate::console::print_diagnostic("the job continues on the nodes that have joined it");
             return Ok(crate::console::get_signal_exit_code(*signal));
@@ -265,9 +282,14 @@ pub fn run_job(
             .print_saved_stdout(&directory, saved_epoch, &mut BlockingWriter(std::io::stdout()))
             .unwrap_or_else(|error| tracing::warn!("cannot print the last saved stdout: {error}"));
         respare_supervisor::remove_undo_log(job);
-        // The logs have the same stdout, and what remains does no harm.
-        let _ = std::fs::remove_dir_all(get_spool_directory(&options.output_directory, job));
-        let omission = if !stdout_journal::remove_journal(&options.output_directory, job) {
+        // A repeated command can store the result itself, from what this one then keeps.
+        let conclude_run = || run_record.iter().try_for_each(|it| it.conclude_attempt(&arguments));
+        let conclusion = repeat_until_signal(end_timeout, conclude_run);
+        let omission = if let Err(error) = conclusion {
+            tracing::warn!("{error:#}");
+            is_directory_needed = true;
+            None
+        } else if !remove_stdout_records(&options.output_directory, job) && run_record.is_none() {
             Some("an earlier `respare run` of this job has not confirmed all of its stdout")
         } else {
             (outcome.has_complete_output() && matches!(stdout_result, Ok(false)))
@@ -319,6 +341,13 @@ pub fn run_job(
         Ending::Interrupted(signal) => crate::console::get_signal_exit_code(signal),
         _ => exit_code,
     })
+}
+
+/// Returns whether all earlier launches of `job` have delivered their stdout.
+fn remove_stdout_records(output_directory: &Path, job: JobId) -> bool {
+    // The logs have the same stdout, and what remains does no harm.
+    let _ = std::fs::remove_dir_all(get_spool_directory(output_directory, job));
+    stdout_journal::remove_journal(output_directory, job)
 }
 
 /// A script that has used `mpiexec` may rely on variables that `srun` does not export.

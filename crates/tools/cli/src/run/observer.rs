@@ -16,6 +16,7 @@ use respare_types::{JobId, LaunchId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
+use super::arguments::RunArguments;
 use super::predecessor;
 use super::printer::PrinterInput;
 use super::signal_relay::{JobContact, SignalRelay, WaitingLaunch};
@@ -62,6 +63,7 @@ pub enum Observation {
 }
 
 pub struct JobObserver<'a> {
+    arguments: &'a RunArguments,
     options: &'a JobOptions,
     events: &'a mut EventWriter,
     /// The links have weak references, so that the printer ends with this observer.
@@ -99,14 +101,14 @@ pub struct JobObserver<'a> {
 impl<'a> JobObserver<'a> {
     /// The agents that are no children of this process connect to `listener`.
     pub fn start(
-        options: &'a JobOptions,
+        arguments: &'a RunArguments,
         events: &'a mut EventWriter,
         stdout: std::sync::mpsc::Sender<PrinterInput>,
         secret: Secret,
         listener: TcpListener,
         take_over: Option<&TakeOver>,
     ) -> anyhow::Result<Self> {
-        let launch = take_over.map(|it| it.launch);
+        let (options, launch) = (&arguments.job, take_over.map(|it| it.launch));
         let mut signal_relay = SignalRelay::start(options.failure_timeout)?;
         signal_relay.waiting_launch = take_over.map(|it| WaitingLaunch {
             launch: it.launch,
@@ -126,6 +128,7 @@ impl<'a> JobObserver<'a> {
             timeout: options.failure_timeout / 2,
         };
         Ok(Self {
+            arguments,
             options,
             events,
             stdout,
@@ -202,6 +205,10 @@ impl<'a> JobObserver<'a> {
                 drop(self.stdout.send(PrinterInput::Update(update, None)))
             }
             AgentMessage::Claimed(job) if self.job.replace(job).is_none() => {
+                if let Some(attempt) = &self.arguments.attempt {
+                    let worker_count = self.options.get_layout().get_worker_count();
+                    attempt.record_job(job, &self.options.output_directory, worker_count)?;
+                }
                 self.events.write_event(&create_job_record(job, &self.options.command));
                 let directory = get_spool_directory(&self.options.output_directory, job);
                 let sender = self.message_sender.as_ref().map(mpsc::UnboundedSender::downgrade);
@@ -287,6 +294,9 @@ impl<'a> JobObserver<'a> {
         }
         self.cluster.apply_event(&record.event);
         self.events.write_event(record);
+        if let Some(job) = self.job.filter(|_| self.arguments.node.run_id.is_some()) {
+            super::record_stop_request(&self.options.output_directory, job, &record.event);
+        }
         // The voters that this command has found at its start can be replaced while it waits.
         if let (Event::NodeStarted { address, .. }, Some(waiting)) =
             (&record.event, &self.signal_relay.waiting_launch)

@@ -52,6 +52,8 @@ pub struct PrinterSettings {
     pub spool_directory: PathBuf,
     /// Whether the job outlives this host, so that the journal needs every update.
     pub is_journaled: bool,
+    /// Whether the journal keeps all updates, and each launch prints the text from its start.
+    pub is_repeatable: bool,
     pub label: Option<RankLabel>,
 }
 
@@ -170,17 +172,16 @@ impl InputQueue<'_> {
         }
     }
 
-    /// Waits for the end of the launch `predecessor`, which is lost after `timeout`.
+    /// Waits for the end of the launch `predecessor`. Returns whether it is lost, which it is after `timeout`.
     fn wait_for_end(
         &mut self,
         predecessor: &JournalFiles,
         timeout: Duration,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<bool> {
         let mut deadline = Instant::now() + timeout;
         loop {
             match predecessor.find_end(Instant::now() >= deadline) {
-                Ok(Some(false)) => return Ok(()),
-                Ok(Some(true)) => break,
+                Ok(Some(is_lost)) => return Ok(is_lost),
                 Err(error) if self.has_ended => return Err(error),
                 // The predecessor repeats its write more often, so it comes first after an outage.
                 Err(_) => deadline = Instant::now() + DELIVERY_TIMEOUT,
@@ -188,11 +189,6 @@ impl InputQueue<'_> {
             }
             self.receive_inputs(Duration::ZERO);
         }
-        print_diagnostic(
-            "WARNING: the previous `respare run` is lost; stdout continues from the last position that it \
-             has recorded, and the ranks' logs are kept",
-        );
-        Ok(())
     }
 }
 
@@ -204,6 +200,7 @@ struct Printer {
     /// Present after the loss of a launch: the time after which a missing update counts as lost with it.
     gap_timeout: Option<Duration>,
     gap_since: Option<Instant>,
+    keeps_updates: bool,
 }
 
 /// A spool that cannot be read now keeps its text for the next call of the merger.
@@ -225,7 +222,15 @@ impl Printer {
             copy_to_stdout(reader, printed_bytes, files, &thread_progress)
         });
         let writer = BufWriter::with_capacity(STDOUT_BUFFER_BYTES, writer);
-        Self { merger, writer, progress, thread, gap_timeout: None, gap_since: None }
+        Self {
+            merger,
+            writer,
+            progress,
+            thread,
+            gap_timeout: None,
+            gap_since: None,
+            keeps_updates: settings.is_repeatable,
+        }
     }
 
     fn add_update(&mut self, update: StdoutUpdate) -> io::Result<()> {
@@ -244,6 +249,7 @@ impl Printer {
             let journal = queue.get_journal();
             let result = match is_gap_closed {
                 true => journal.write_snapshot(&self.merger),
+                false if self.keeps_updates => Ok(()),
                 false => journal.compact(&self.merger, self.progress.recorded_bytes.load(SeqCst)),
             };
             result.unwrap_or_else(|error| tracing::debug!("stdout: {error:#}"));
@@ -344,10 +350,19 @@ pub fn print_stdout(
     let (files, timeout) = (files.clone(), *timeout);
     let (mut printer, replay_result);
     if let Some(predecessor) = files.get_predecessor() {
-        let Recovery { merger, has_lost_launch } = queue
-            .wait_for_end(&predecessor, timeout)
-            .and_then(|()| queue.retry_read(|| files.read_snapshot(worker_count, spool_directory)))
+        let is_lost = queue.wait_for_end(&predecessor, timeout).context(RECOVERY_ERROR)?;
+        if is_lost && !settings.is_repeatable {
+            print_diagnostic(
+                "WARNING: the previous `respare run` is lost; stdout continues from the last position that it \
+                 has recorded, and the ranks' logs are kept",
+            );
+        }
+        let Recovery { mut merger, has_lost_launch } = queue
+            .retry_read(|| files.read_snapshot(worker_count, spool_directory))
             .context(RECOVERY_ERROR)?;
+        if settings.is_repeatable {
+            merger = StdoutMerger::new(worker_count, spool_directory);
+        }
         printer = Printer::start(settings, files.clone(), merger);
         printer.gap_timeout = has_lost_launch.then_some(timeout);
         replay_result = queue.retry_read(|| files.replay_updates(|it| printer.add_update(it)));

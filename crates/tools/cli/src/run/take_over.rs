@@ -49,6 +49,10 @@ fn get_request_path(output_directory: &Path, job: JobId) -> PathBuf {
     output_directory.join(format!(".respare/take-over-{job}"))
 }
 
+pub fn is_take_over_possible(options: &JobOptions) -> bool {
+    options.mpi_launcher.as_deref().and_then(respare_slurm::launcher::strip_srun).is_none()
+}
+
 impl TakeOver {
     /// Finds the running job, if there is one, and sets `options.output_directory`.
     pub fn find_job(options: &mut JobOptions) -> anyhow::Result<Option<Self>> {
@@ -58,7 +62,7 @@ impl TakeOver {
     fn attempt_search(options: &mut JobOptions) -> anyhow::Result<Option<Self>> {
         options.check_options()?;
         ensure!(
-            options.mpi_launcher.as_deref().and_then(respare_slurm::launcher::strip_srun).is_none(),
+            is_take_over_possible(options),
             "--take-over is not possible with --mpi-launcher srun, since a step cannot span jobs"
         );
         let Some((directory, view)) = wait_for_running_job(options)? else { return Ok(None) };
