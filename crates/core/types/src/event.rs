@@ -71,6 +71,8 @@ pub enum Event {
     JobStarted,
     /// The ranks have ended, and no epoch but the one at their start was saved.
     NoWorkSaved,
+    /// The stop flag is set, without a signal.
+    StopRequested,
     /// The ranks get the signal with this number.
     SignalForwarded {
         signal: i32,

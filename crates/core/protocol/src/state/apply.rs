@@ -188,7 +188,10 @@ impl JobState {
             Entry::EndOutage { rolls_back, duration } => {
                 self.end_outage(rolls_back, duration, events)
             }
-            Entry::RequestStop => self.stop_requested = true,
+            Entry::RequestStop => {
+                self.stop_requested = true;
+                events.push(Event::StopRequested);
+            }
             Entry::Signal(signal) => self.record_signal(signal, events),
             Entry::End(ref outcome) => {
                 self.open = None;
