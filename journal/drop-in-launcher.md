@@ -26,3 +26,6 @@ Of the 23 distinct `mpiexec`, `mpirun` and `srun` lines in CESM's machine files,
 so need several hosts. One has no `-n`, and one passes `-d` to `srun`, where it means a dependency. CIME itself was not run,
 and `aprun`, `ibrun`, `mpibind` and `mpiexec_mpt` have no translation.
 
+payu 1.3.4 ran two test submodels of 4 and 1 ranks in a job of OpenPBS, with `runcmd: respare mpiexec`, `npernode`, `--mca` and
+`--bind-to`. One worker lost power. payu archived the run, and its histories and stdout equalled those of a run with Open MPI's
+`mpiexec`. The job script called `payu-run`, since `payu run` submits with resources that only Gadi's PBS has.
