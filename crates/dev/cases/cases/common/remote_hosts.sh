@@ -30,16 +30,17 @@ start_hosts() {
     write_stand_ins
 }
 
+# write_command NAME: stdin has the script.
+write_command() { { echo '#!/bin/bash'; cat; } | install /dev/stdin "$host_directory/bin/$1"; }
+
 # As with the real commands, the remote process gets no variable, directory, umask or stdin, and outlives the command.
 # pbs_tmrsh uses no shell, discards its task's output, and like ssh never returns if the host loses power.
 write_stand_ins() {
-    cat > "$host_directory/bin/on-host" <<'SCRIPT'
-#!/bin/bash
+    write_command on-host <<'SCRIPT'
 exec nsenter --net="/run/netns/$1" unshare --uts --ipc --mount \
     sh -ec 'hostname "$0"; mount -t tmpfs tmpfs /dev/shm; exec "$@"' "$@"
 SCRIPT
-    cat > "$host_directory/bin/pbs_tmrsh" <<SCRIPT
-#!/bin/bash
+    write_command pbs_tmrsh <<SCRIPT
 [ ! -e "$host_directory/refusing-\$1" ] || { echo "\$1 refuses the connection" >&2; exit 255; }
 cd / && umask 077
 [ -e "$host_directory/down-\$1" ] ||
@@ -48,14 +49,12 @@ status=\$?
 [ ! -e "$host_directory/down-\$1" ] || exec sleep infinity
 exit \$status
 SCRIPT
-    cat > "$host_directory/bin/ssh" <<'SCRIPT'
-#!/bin/bash
+    write_command ssh <<'SCRIPT'
 while [ "$1" = -o ]; do shift 2; done
 echo "Welcome to $1"
 exec pbs_tmrsh "$1" sh -c "${*:2}"
 SCRIPT
-    printf '#!/bin/sh\ncat "%s"\n' "$host_directory/job-attributes" > "$host_directory/bin/qstat"
-    chmod +x "$host_directory"/bin/*
+    write_command qstat <<< "cat '$host_directory/job-attributes'"
 }
 
 # enter_pbs_job HOST_COUNT ATTRIBUTE_LINE...: the job has 2 slots on each of the first hosts, and starts now.
