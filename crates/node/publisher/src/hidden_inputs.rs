@@ -171,9 +171,7 @@ impl OutputDirectory {
         let delivered_at = get_change_time(input.metadata).max(replaced_at.unwrap_or_default());
         let written_at = get_modification_time(published).min(get_change_time(published));
         let is_only_touched = match &record {
-            Some(record)
-                if input.metadata.is_file() && replaced_at.is_none_or(|it| it < written_at) =>
-            {
+            Some(record) if input.metadata.is_file() => {
                 input.has_content(record.input.length, &record.input_hash)?
             }
             _ => false,

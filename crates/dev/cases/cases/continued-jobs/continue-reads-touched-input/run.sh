@@ -23,4 +23,11 @@ if [ -z "${CONTROL:-}" ]; then
     rm restart
 fi
 check_job "$advance" 20
+# The same holds for a directory that is replaced with a copy without times.
+mkdir data
+echo 0 > data/restart
+check_job "cd data; $advance" 10
+wait_for_clock_tick
+cp -r data copy && rm -r data && mv copy data
+check_stop "cd data; $advance" 'the input .*/data/restart has a new modification time'
 [ "$failure_count" = 0 ]
