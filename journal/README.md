@@ -33,6 +33,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [CPU time per byte in the data plane](data-path-tuning.md)
 - [Where and when a background encoding runs](encoding-slices.md)
 - [Making bulk traffic yield to the program](pacing.md)
+- [Rebuilds beside a slow source](slow-sources.md)
 - [Incremental epochs](incremental-epochs.md)
 - [Packed snapshots and the measured budget](packed-images.md)
 - [Parity on the workers](parity-on-workers.md)
@@ -143,6 +144,8 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 
 - [Launching under Slurm](slurm-launch.md)
 - [PBS and host files](pbs-and-host-files.md)
+- [The command lines of mpiexec and srun](drop-in-launcher.md)
+- [Repeating a command with `--run-id`](run-id.md)
 - [Moving a job to the next allocation](take-over.md)
 - [The end of a launch](launch-end-design.md)
 - [Who records the end of a job](job-ending.md)

@@ -50,7 +50,7 @@ between a saturated host and random peers for up to 3 timeouts.
 |---|---|---|
 | ab02e507 | 4 in 5 attempted saves, none of which was saved; the fifth missed its deadline | 79 of 120 |
 | Payload as progress, and 2 timeouts for retransmissions | 1 in 4 saves and a rebuild | 0 of 650 |
-| The same with 4 timeouts | RESULT | 0 of 300 |
+| The same with 4 timeouts | Not measured yet | 0 of 200 |
 
 Each node counts the bytes from each peer that have passed their checksums. It reports them four times per timeout, with the senders
 of the latest sample, and has no timer without a transfer. Such a report causes no decision of its own.

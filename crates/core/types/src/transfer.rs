@@ -6,8 +6,14 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::pieces::PieceLayout;
 use crate::{Epoch, Peer, TransferId};
+
+/// The part of a link's rate that a background encoding uses, if it could fill that link. Two senders
+/// can then meet at one receiver without a queue.
+pub const BACKGROUND_LINK_FRACTION: f64 = 0.5;
 
 #[derive(Clone, Debug)]
 pub enum TransferCommand<S> {
@@ -34,11 +40,23 @@ pub struct TransferRequest<S> {
     pub base_shards: Vec<(u32, S)>,
     /// For a rebuild, the stripe digest in the log, which the manifests must match.
     pub expected_digest: Option<u64>,
-    /// For an encoding beside the running program, the least time over which to spread its
-    /// traffic. `None` is full speed.
-    pub paced_duration: Option<Duration>,
+    pub pace: Pace,
+    /// For a rebuild, whether another intact shard could replace one source. Only then can it end
+    /// with `TransferError::SlowSource`.
+    pub can_replace_source: bool,
     /// Present if the workers hold parity rows of `epoch`.
     pub pieces: Option<PieceRequest<S>>,
+}
+
+/// How much of the CPUs and the links a transfer leaves to the program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    /// The ranks wait for the transfer, or it is a rebuild.
+    FullSpeed,
+    /// The ranks compute, and the encoding restores missing parity. It can fill the links.
+    Urgent,
+    /// The ranks compute. The encoding takes at most `BACKGROUND_LINK_FRACTION` of a link.
+    Background,
 }
 
 /// Divides a transfer into the codewords of `layout`, which has d rows. A parity node then has pieces
@@ -82,7 +100,7 @@ pub struct TransferOutcome<S> {
     pub duration: Duration,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum TransferError {
     #[error("the transfer was cancelled")]
     Cancelled,
@@ -102,6 +120,9 @@ pub enum TransferError {
     /// A segment from `sender` does not match its checksum. Another attempt can succeed.
     #[error("{description}")]
     DamagedSegment { sender: Peer, description: String },
+    /// A rebuild without this source would end sooner, although it starts again.
+    #[error("the source at {} holds back the rebuild", .0.address)]
+    SlowSource(Peer),
     /// A connection failed. Another attempt can succeed.
     #[error("{0}")]
     Interrupted(String),

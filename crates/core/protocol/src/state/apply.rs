@@ -89,6 +89,10 @@ impl JobState {
             Entry::CompleteRepair { stripe, id, duration } if self.is_repairing(stripe, id) => {
                 self.complete_repair(stripe, duration, events);
             }
+            Entry::ReplaceSource { stripe, id, slow_node } if self.is_repairing(stripe, id) => {
+                let (id, unreachable) = (self.allocate_transfer(), self.list_unreachable_members());
+                self.stripes[stripe as usize].replace_source(id, slow_node, &unreachable);
+            }
             Entry::RetryRepair { stripe, id, cause } if self.is_repairing(stripe, id) => {
                 self.counters.deadline_count += u32::from(cause == AbortCause::Deadline);
                 let id = self.allocate_transfer();
@@ -199,7 +203,10 @@ impl JobState {
             Entry::EndOutage { rolls_back, duration } => {
                 self.end_outage(rolls_back, duration, events)
             }
-            Entry::RequestStop => self.stop_requested = true,
+            Entry::RequestStop => {
+                self.stop_requested = true;
+                events.push(Event::StopRequested);
+            }
             Entry::Signal(signal) => self.record_signal(signal, events),
             Entry::End(ref outcome) => {
                 self.open = None;
