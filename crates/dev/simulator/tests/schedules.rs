@@ -158,14 +158,12 @@ fn a_large_write_postpones_epochs_within_the_bound() {
 #[test]
 fn transfers_of_hundreds_of_failure_timeouts_complete_and_do_not_delay_the_end() {
     let summary = run_schedules(1..41, Focus::LongTransfers);
-    for mark in [
-        Mark::LongTransferCompleted,
-        Mark::MessageDelayedByPayload,
-        Mark::SlowTransferNodeReplaced,
-        Mark::SaveAbandonedAtProgramEnd,
-    ] {
+    for mark in
+        [Mark::LongTransferCompleted, Mark::MessageDelayedByPayload, Mark::SlowTransferNodeReplaced]
+    {
         check_scenario(summary.clone(), mark);
     }
+    search_scenario(41, Focus::LongTransfers, Mark::SaveAbandonedAtProgramEnd);
 }
 
 #[test]
