@@ -57,6 +57,8 @@ pub enum Pace {
     Urgent,
     /// The ranks compute. The encoding takes at most `BACKGROUND_LINK_FRACTION` of a link.
     Background,
+    /// Likewise, on the CPUs of ranks that wait in MPI, for at most this time.
+    InWaits(Duration),
 }
 
 /// Divides a transfer into the codewords of `layout`, which has d rows. A parity node then has pieces

@@ -119,6 +119,9 @@ impl<'a> Components<'a> {
                 });
             }));
         }
+        if let (TransferCommand::Start(_), Some(supervisor)) = (&command, &self.supervisor) {
+            self.transfer_engine.set_lending_ranks(supervisor.list_ranks());
+        }
         self.transfer_engine.send(command);
     }
 

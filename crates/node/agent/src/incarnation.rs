@@ -645,6 +645,8 @@ impl EventLoop<'_> {
         };
         self.observed_index = state.index;
         self.dialer.set_job(state.job);
+        // An entry during an encoding, such as a drain or a signal, can need the next epoch soon.
+        self.components.transfer_engine.set_lending_ranks(Vec::new());
         self.components.reserve_buffers(state);
         self.components.hold_code_files(state);
         self.history.claimant.observe_state(state, self.dialer.get_local_peer().incarnation);

@@ -2,12 +2,13 @@
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use respare_net::{Accepted, Dialer};
+use respare_rank_ipc::SharedControlBlock;
 use respare_shard::BufferPool;
 use respare_types::ranks::{RankCommand, RankEvent};
 use tokio::sync::mpsc;
@@ -141,6 +142,11 @@ impl Supervisor {
     /// Returns whether every rank has kept its rate of calls, as measured over each `window`.
     pub fn has_steady_ranks(&mut self, window: Duration) -> bool {
         self.call_rates.sample_ranks(self.lease_renewer.get_ranks(), window, Instant::now())
+    }
+
+    /// Returns the control blocks of the ranks, as of the last `renew_leases`.
+    pub fn list_ranks(&self) -> Vec<Weak<SharedControlBlock>> {
+        self.lease_renewer.get_ranks().to_vec()
     }
 
     /// Reports the end of an outage of a network port.

@@ -194,6 +194,12 @@ pub(crate) struct RankConnection {
     death_pipe: Option<PipeWriter>,
 }
 
+impl Drop for RankConnection {
+    fn drop(&mut self) {
+        self.control.cpu_lender.close();
+    }
+}
+
 impl RankProcess {
     /// Dropping `kill_sender` must kill `pid`.
     pub fn new(identity: RankIdentity, pid: u32, kill_sender: oneshot::Sender<()>) -> Self {

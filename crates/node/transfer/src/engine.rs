@@ -2,12 +2,13 @@
 
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{io, thread};
 
 use futures::future::join_all;
 use respare_net::{Accepted, Dialer};
+use respare_rank_ipc::SharedControlBlock;
 use respare_shard::{AllocationError, BufferPool, Shard};
 use respare_types::transfer::{
     TransferCommand, TransferEnded, TransferError, TransferOutcome, TransferRequest,
@@ -23,6 +24,7 @@ use crate::commit_memory::{check_commit_memory, has_live_parts};
 use crate::connections::Connections;
 use crate::lane_thread::CpuSelector;
 use crate::layout::IndexedShard;
+use crate::lent_cpus::LentCpus;
 use crate::pacing::SendRate;
 use crate::pieces::run_codewords;
 use crate::plan::split_range;
@@ -65,6 +67,7 @@ impl Default for TransferConfig {
 pub struct TransferEngine {
     commands: mpsc::UnboundedSender<Command>,
     connections: Arc<Connections>,
+    lent_cpus: Arc<LentCpus>,
     _threads: Vec<RuntimeThread>,
 }
 
@@ -82,22 +85,29 @@ impl TransferEngine {
         let runtimes: Vec<_> = threads.iter().map(|thread| thread.runtime.clone()).collect();
         let connections = Connections::new(dialer, config.failure_timeout, runtimes[0].clone());
         let (commands, receiver) = mpsc::unbounded_channel();
+        let lent_cpus = Arc::<LentCpus>::default();
         let resources = Resources {
             config,
             pool,
             allocation_lock: Arc::default(),
             connections: Arc::clone(&connections),
             cpu_selector: CpuSelector::default(),
+            lent_cpus: Arc::clone(&lent_cpus),
             send_rate: SendRate::default(),
             runtimes,
         };
         threads[0].runtime.spawn(resources.execute_commands(receiver, on_end));
-        Ok(Self { commands, connections, _threads: threads })
+        Ok(Self { commands, connections, lent_cpus, _threads: threads })
     }
 
     /// Never blocks. A `Start` cancels the running transfer, and begins after that one has ended.
     pub fn send(&self, command: Command) {
         self.commands.send(command).expect("the data plane runs until it is dropped");
+    }
+
+    /// Names the ranks whose waits `Pace::InWaits` uses. Without any, a running encoding continues in slices.
+    pub fn set_lending_ranks(&self, ranks: Vec<Weak<SharedControlBlock>>) {
+        self.lent_cpus.set_ranks(ranks);
     }
 
     /// Takes a connection for `Service::Transfer`.
@@ -141,6 +151,7 @@ pub(crate) struct Resources {
     allocation_lock: Arc<Mutex<()>>,
     pub connections: Arc<Connections>,
     pub cpu_selector: CpuSelector,
+    pub lent_cpus: Arc<LentCpus>,
     pub send_rate: SendRate,
     /// The first one also runs `execute_commands`.
     pub runtimes: Vec<Handle>,

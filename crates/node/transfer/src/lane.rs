@@ -12,6 +12,7 @@ use crate::destination::Destination;
 use crate::lane_thread::ThreadBinding;
 use crate::pacing::LanePacing;
 use crate::plan::Plan;
+use crate::polled_socket::UnpolledReactor;
 use crate::reducer::reduce_chunks;
 use crate::send_window::SendWindow;
 use crate::sender::{send_inputs, send_inputs_in_turn};
@@ -28,7 +29,8 @@ pub struct Lane<'a> {
     pub index: usize,
     /// `None` at full speed.
     pub slicer: Option<&'a Slicer>,
-    /// Limits the senders at full speed. In slices, the quota does that.
+    pub uses_waits: bool,
+    /// Limits the senders at full speed and in waits. In slices, the quota does that.
     pub window: &'a SendWindow,
 }
 
@@ -40,16 +42,30 @@ pub struct LaneStreams {
     pub results: Vec<Stream>,
 }
 
+impl LaneStreams {
+    fn into_polled(self, reactor: &UnpolledReactor) -> Result<Self> {
+        let convert = |streams: Vec<Stream>| {
+            streams.into_iter().map(|it| it.into_polled(reactor)).collect::<Result<_>>()
+        };
+        Ok(Self {
+            to_reducers: convert(self.to_reducers)?,
+            to_destinations: convert(self.to_destinations)?,
+            inputs: convert(self.inputs)?,
+            results: convert(self.results)?,
+        })
+    }
+}
+
 pub async fn run_lane(
-    session: &Session,
-    plan: &Plan,
+    session: &Arc<Session>,
+    plan: &Arc<Plan>,
     index: usize,
     mut streams: LaneStreams,
-    destination: Option<&Destination>,
+    destination: Option<Arc<Destination>>,
 ) -> Result<()> {
     let position = session.roles.source.as_ref().map(|source| source.position);
     let (stream_count, max_bytes) = (streams.to_reducers.len(), session.lane_buffer_bytes);
-    let window = &SendWindow::new(stream_count, position.unwrap_or(0), max_bytes);
+    let window = SendWindow::new(stream_count, position.unwrap_or(0), max_bytes);
     // Loopback drops packets only beyond the kernel's `tcp_mem`. If the socket buffers exclude that,
     // the window would only make the senders wait.
     if session.roles.is_on_one_address() && stream_count * session.stream_buffer_bytes <= max_bytes
@@ -63,8 +79,8 @@ pub async fn run_lane(
         stream.start_metering(&session.meter.incoming);
     }
     let Some(pacing) = session.pacing.clone() else {
-        let lane = Lane { session, plan, index, slicer: None, window };
-        return FuturesUnordered::from_iter(lane.list_tasks(streams, destination))
+        let lane = Lane { session, plan, index, slicer: None, uses_waits: false, window: &window };
+        return FuturesUnordered::from_iter(lane.list_tasks(streams, destination.as_deref()))
             .try_collect()
             .await;
     };
@@ -75,10 +91,39 @@ pub async fn run_lane(
     for stream in streams.to_destinations.iter_mut().chain(&mut streams.results) {
         stream.start_slicing(&slicer, Traffic::Results)?;
     }
-    let cpu = session.lane_cpus.iter().cycle().nth(index);
-    let _binding = cpu.copied().map(ThreadBinding::bind_to_cpu);
-    let lane = Lane { session, plan, index, slicer: Some(&slicer), window };
-    slicer.run_in_slices(&session.clock, join_in_order(lane.list_tasks(streams, destination))).await
+    let cpu = session.lane_cpus.iter().cycle().nth(index).copied();
+    let wait_timeout = slicer
+        .get_pacing()
+        .choose_wait_timeout(session.pace)
+        .filter(|_| session.lent_cpus.has_ranks());
+    // Without a free descriptor, the lane runs in slices.
+    let waits = wait_timeout.and_then(|timeout| Some((timeout, UnpolledReactor::new().ok()?)));
+    if let Some((_, reactor)) = &waits {
+        streams = streams.into_polled(reactor)?;
+    }
+    let work = {
+        let (session, plan, slicer, uses_waits) =
+            (Arc::clone(session), Arc::clone(plan), Arc::clone(&slicer), waits.is_some());
+        async move {
+            let lane = Lane {
+                session: &session,
+                plan: &plan,
+                index,
+                slicer: Some(&slicer),
+                uses_waits,
+                window: &window,
+            };
+            join_in_order(lane.list_tasks(streams, destination.as_deref())).await
+        }
+    };
+    if let Some((timeout, _)) = waits {
+        return session
+            .lent_cpus
+            .run_lane(&slicer, timeout, &session.clock, cpu, work.boxed())
+            .await;
+    }
+    let _binding = cpu.map(ThreadBinding::bind_to_cpu);
+    slicer.run_in_slices(&session.clock, work).await
 }
 
 /// Polls every unfinished task each time, in their order. Ends at the first error.

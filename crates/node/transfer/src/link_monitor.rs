@@ -61,7 +61,7 @@ impl Purpose {
     fn new(session: &Session, plan: &Plan) -> Self {
         let links = plan.list_link_bytes();
         let sources = &links[..session.roles.source_count];
-        if session.pace == Pace::Background {
+        if matches!(session.pace, Pace::Background | Pace::InWaits(_)) {
             let estimate = session.send_rate.get_estimate();
             Self::ControlRate(RateController::new(estimate, sources, links[links.len() - 1]))
         } else if session.can_replace_source {

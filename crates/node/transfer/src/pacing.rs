@@ -23,6 +23,12 @@ const MAX_TIME_FRACTION_AT_RATE: f64 = 0.9;
 const MIN_SLICE_BYTES: f64 = 16e3;
 /// A lane's thread sleeps for up to one period, and meanwhile notices no cancellation.
 const MAX_PERIOD_FACTOR: u32 = 16;
+/// An encoding uses the ranks' waits for at most this many times as long as full slices would take.
+const MAX_WAIT_FACTOR: u32 = 10;
+/// It needs this many times as long as the slices at the current rate, since ranks wait only part of the time.
+const MIN_WAIT_FACTOR: u32 = 2;
+/// A shorter encoding costs too little to be worth the helpers.
+const MIN_FULL_SLICE_COUNT: f64 = 32.0;
 
 /// The rate that the monitor of a background encoding has last sent to this node. Clones share it.
 #[derive(Clone, Debug, Default)]
@@ -71,7 +77,7 @@ impl Pacing {
         let automatic = match request.pace {
             Pace::FullSpeed => None,
             Pace::Urgent => Some(Self::FullSlices),
-            Pace::Background => Some(Self::Controlled(send_rate.clone())),
+            Pace::Background | Pace::InWaits(_) => Some(Self::Controlled(send_rate.clone())),
         };
         let automatic = automatic.filter(|_| !roles.is_on_one_address());
         max_encoding_rate.map(Self::Configured).or(automatic).filter(|_| is_encoding)
@@ -102,6 +108,36 @@ impl LanePacing {
         let lane_bytes =
             position.map(|position| plan.count_lane_bytes(position, lane) as f64 + MIN_SLICE_BYTES);
         Self { pacing, max_link_bytes, max_node_bytes, max_lane_bytes, lane_bytes }
+    }
+
+    /// Returns the bytes that this lane sends, or 0 on a node that only receives.
+    pub fn get_lane_bytes(&self) -> f64 {
+        self.lane_bytes.unwrap_or(0.0)
+    }
+
+    /// Returns the time that the slices of the current schedule take for the whole transfer.
+    fn estimate_duration(&self) -> Duration {
+        let SliceSchedule { period, quota_bytes, .. } = self.compute_schedule();
+        quota_bytes.map_or(Duration::ZERO, |bytes| period.mul_f64(self.get_lane_bytes() / bytes))
+    }
+
+    /// Returns the bytes per second that the busiest source sends in those slices.
+    pub fn compute_node_rate(&self) -> f64 {
+        self.max_node_bytes / self.estimate_duration().as_secs_f64().max(f64::EPSILON)
+    }
+
+    /// Returns for how long this lane should rely on the ranks' waits, if at all.
+    pub fn choose_wait_timeout(&self, pace: Pace) -> Option<Duration> {
+        let (Pace::InWaits(timeout), Pacing::Controlled(_), Some(_)) =
+            (pace, &self.pacing, self.lane_bytes)
+        else {
+            return None;
+        };
+        let full_count = self.max_lane_bytes / MAX_SLICE_BYTES;
+        let min_timeout = MIN_WAIT_FACTOR * self.estimate_duration();
+        let max_timeout = min_timeout.max(MAX_WAIT_FACTOR * BASE_PERIOD.mul_f64(full_count));
+        (full_count >= MIN_FULL_SLICE_COUNT && timeout >= min_timeout)
+            .then_some(timeout.min(max_timeout))
     }
 
     /// Returns the schedule of the next slice.

@@ -7,7 +7,7 @@ use respare_shard::{BufferPool, Shard};
 use respare_types::TransferId;
 use respare_types::pieces::{Codeword, Symbol};
 use respare_types::transfer::{
-    Participant, PieceRequest, TransferError, TransferRequest, combine_manifest_digests,
+    Pace, Participant, PieceRequest, TransferError, TransferRequest, combine_manifest_digests,
 };
 use tokio::task::JoinSet;
 
@@ -67,7 +67,10 @@ pub async fn run_codewords(
             local_shard: local_symbol,
             base_shards: Vec::from_iter(base_symbol.map(|symbol| (symbol_index, symbol))),
             expected_digest: None,
-            pace: request.pace,
+            pace: match request.pace {
+                Pace::InWaits(timeout) => Pace::InWaits(timeout / layout.codeword_count),
+                pace => pace,
+            },
             // A later restart would also lose the finished codewords.
             can_replace_source: request.can_replace_source && codeword <= layout.codeword_count / 4,
             pieces: None,

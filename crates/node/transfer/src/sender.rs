@@ -43,6 +43,11 @@ pub async fn send_inputs_in_turn(
     let mut sender = Sender::new(lane, source);
     for round in 0..blocks.iter().map(Vec::len).max().unwrap_or(0) {
         for (stream, blocks) in streams.iter_mut().zip(&blocks) {
+            // Unlike slices, grants do not keep the senders of all nodes in step with the reducers.
+            if lane.uses_waits {
+                let stream_index = stream.position - usize::from(stream.position > source.position);
+                lane.window.wait_for_turn(stream_index).await;
+            }
             let Some(block) = blocks.get(round) else { continue };
             sender.send_block(stream, block).await?;
         }

@@ -19,6 +19,7 @@ use crate::destination::Destination;
 use crate::engine::Resources;
 use crate::lane::{LaneStreams, run_lane};
 use crate::layout::ShardLayout;
+use crate::lent_cpus::LentCpus;
 use crate::link_monitor::monitor_links;
 use crate::pacing::{Pacing, SendRate};
 use crate::plan::{BLOCK_SEGMENTS, Plan};
@@ -45,6 +46,7 @@ pub struct Session {
     pub clock: JobClock,
     /// The CPUs to which a source deals out its sliced lanes.
     pub lane_cpus: Vec<usize>,
+    pub lent_cpus: Arc<LentCpus>,
     pub stream_buffer_bytes: usize,
     /// The budget of one lane. The minimum of `stream_buffer_bytes` can exceed it in a wide stripe.
     pub lane_buffer_bytes: usize,
@@ -94,6 +96,7 @@ pub async fn run_transfer(
         meter: TrafficMeter::default(),
         clock,
         lane_cpus,
+        lent_cpus: Arc::clone(&resources.lent_cpus),
         lane_buffer_bytes,
         stream_buffer_bytes,
     });
@@ -151,7 +154,7 @@ pub async fn run_transfer(
                 None => session.open_lane(index, Introduction::default()).await?.0,
             };
             tracing::debug!(index, connected = ?requested_at.elapsed(), "a lane starts");
-            run_lane(&session, &plan, index, streams, destination.as_deref()).await
+            run_lane(&session, &plan, index, streams, destination).await
         };
         lanes.spawn_on(lane, runtime);
     }

@@ -47,6 +47,7 @@ struct State {
     quota_bytes: Option<f64>,
     /// The unused quota; negative after a packet that has exceeded it.
     credit_bytes: f64,
+    sent_bytes: f64,
     is_result_waiting: bool,
     has_progressed: bool,
 }
@@ -64,6 +65,31 @@ impl Slicer {
 
     pub fn get_quota_bytes(&self) -> Option<f64> {
         self.lock_state().quota_bytes
+    }
+
+    pub fn get_pacing(&self) -> &LanePacing {
+        &self.pacing
+    }
+
+    pub fn get_sent_fraction(&self) -> f64 {
+        self.lock_state().sent_bytes / self.pacing.get_lane_bytes()
+    }
+
+    /// Begins a slice of one poll on a lent CPU. It may send one packet if `has_credit` is true.
+    pub fn begin_grant(&self, deadline: Instant, has_credit: bool) {
+        let mut state = self.lock_state();
+        state.slice_index += 1;
+        state.quota_bytes = Some(f64::INFINITY);
+        (state.credit_bytes, state.deadline) = (f64::from(u8::from(has_credit)), Some(deadline));
+    }
+
+    /// Returns whether that poll has progressed, and the bytes that it has sent.
+    pub fn end_grant(&self) -> (bool, f64) {
+        let mut state = self.lock_state();
+        (
+            std::mem::take(&mut state.has_progressed),
+            (-std::mem::take(&mut state.credit_bytes)).max(0.0),
+        )
     }
 
     /// Polls `work` in every slice, and blocks this thread in between, so that no arriving packet
@@ -130,6 +156,7 @@ impl Slicer {
         .await;
         let mut state = self.lock_state();
         state.credit_bytes -= length as f64;
+        state.sent_bytes += length as f64;
         state.is_result_waiting = false;
     }
 

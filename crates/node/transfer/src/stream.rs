@@ -9,12 +9,14 @@ use std::sync::Arc;
 use respare_coding::compute_checksum;
 use respare_net::frame::{encode_frame, read_frame};
 use respare_types::transfer::{Participant, TransferError};
+use rustix::net::SendFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::SockRef;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
+use tokio::io::{AsyncReadExt, Interest};
 use tokio::net::TcpStream;
 
+use crate::polled_socket::{UnpolledReactor, retry_when_polled};
 use crate::slices::{Slicer, Traffic};
 use crate::traffic_meter::{MeteredSocket, SocketGroup};
 use crate::wire::{CHECKSUM_BYTES, Reply, decode_checksums};
@@ -25,6 +27,10 @@ pub type Result<T> = std::result::Result<T, TransferError>;
 pub const MAX_UNSENT_BYTES: u32 = 64 << 10;
 /// With its headers, a packet for segmentation offload has at most 64 KiB.
 const MAX_PACKET_BYTES: usize = 65_000;
+/// A polled stream reads this much at a time, which fits into a grant.
+const POLLED_READ_BYTES: usize = 128 << 10;
+/// At every so many polls it also reads less, and so finds the end of the stream.
+const SHORT_READ_PERIOD: u32 = 64;
 
 pub struct Stream {
     /// Precedes `socket`, so that it is dropped first.
@@ -35,6 +41,8 @@ pub struct Stream {
     pub position: usize,
     pub sent_bytes: u64,
     slicing: Option<Slicing>,
+    /// Whether the socket belongs to an `UnpolledReactor`. It then carries no messages.
+    is_polled: bool,
 }
 
 struct Slicing {
@@ -46,7 +54,33 @@ struct Slicing {
 
 impl Stream {
     pub fn new(socket: TcpStream, remote: Participant, position: usize) -> Self {
-        Self { metering: None, socket, remote, position, sent_bytes: 0, slicing: None }
+        Self {
+            metering: None,
+            socket,
+            remote,
+            position,
+            sent_bytes: 0,
+            slicing: None,
+            is_polled: false,
+        }
+    }
+
+    /// Makes the stream independent of the current thread. Its owner must poll it without being woken.
+    pub fn into_polled(mut self, reactor: &UnpolledReactor) -> Result<Self> {
+        let remote = self.remote;
+        self.socket = reactor
+            .adopt_socket(self.socket)
+            .map_err(|error| create_stream_error(remote, error))?;
+        self.is_polled = true;
+        Ok(self)
+    }
+
+    async fn write_with<T>(&self, write: impl FnMut() -> io::Result<T>) -> Result<T> {
+        let result = match self.is_polled {
+            true => retry_when_polled(write).await,
+            false => self.socket.async_io(Interest::WRITABLE, write).await,
+        };
+        result.map_err(|error| self.create_error(error))
     }
 
     pub fn create_error(&self, cause: impl Display) -> TransferError {
@@ -100,8 +134,10 @@ impl Stream {
         while !bytes.is_empty() {
             let (mut head, tail) = bytes.split_at(self.admit_bytes(bytes.len()).await);
             while !head.is_empty() {
-                let result = self.socket.write_buf(&mut head).await;
-                self.record_copy(result.map_err(|error| self.create_error(error))?);
+                let send = || Ok(rustix::net::send(&self.socket, head, SendFlags::NOSIGNAL)?);
+                let length = self.write_with(send).await?;
+                self.record_copy(length);
+                head = &head[length..];
             }
             bytes = tail;
         }
@@ -121,8 +157,7 @@ impl Stream {
                 0 => Err(io::Error::other("a local file is shorter than its manifest")),
                 length => Ok(length),
             };
-            let result = self.socket.async_io(Interest::WRITABLE, send).await;
-            self.record_copy(result.map_err(|error| self.create_error(error))?);
+            self.record_copy(self.write_with(send).await?);
         }
         Ok(())
     }
@@ -138,6 +173,10 @@ impl Stream {
     }
 
     async fn read_some_bytes(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        if self.is_polled {
+            let length = bytes.len().min(POLLED_READ_BYTES);
+            return self.read_polled_bytes(&mut bytes[..length]).await;
+        }
         if let Some(Slicing { slicer, .. }) = &self.slicing {
             self.socket.readable().await?;
             // Each read sends an acknowledgement, which costs as much as copying a packet.
@@ -153,12 +192,36 @@ impl Stream {
         }
     }
 
+    async fn read_polled_bytes(&self, bytes: &mut [u8]) -> io::Result<usize> {
+        let (mut poll_count, length) = (0_u32, bytes.len());
+        loop {
+            let is_due = retry_when_polled(|| {
+                poll_count = poll_count.wrapping_add(1);
+                let is_complete = rustix::io::ioctl_fionread(&self.socket)? as usize >= length;
+                match is_complete || poll_count.is_multiple_of(SHORT_READ_PERIOD) {
+                    true => Ok(()),
+                    false => Err(io::ErrorKind::WouldBlock.into()),
+                }
+            });
+            is_due.await?;
+            if let Some(Slicing { slicer, .. }) = &self.slicing {
+                slicer.wait_for_time().await;
+            }
+            match rustix::io::read(&self.socket, &mut *bytes) {
+                Err(rustix::io::Errno::AGAIN) => {}
+                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                result => return Ok(result?),
+            }
+        }
+    }
+
     pub async fn write_message(&mut self, message: &impl Serialize) -> Result<()> {
         let frame = encode_frame(message).map_err(|error| self.create_error(error))?;
         self.write_bytes(&frame).await
     }
 
     pub async fn read_message<T: DeserializeOwned>(&mut self) -> Result<T> {
+        assert!(!self.is_polled, "a polled socket never becomes ready");
         read_frame(&mut self.socket).await.map_err(|error| self.create_error(error))
     }
 

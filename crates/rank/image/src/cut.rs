@@ -183,6 +183,7 @@ pub fn report_waiting(is_waiting: bool) {
     // Another thread may wait for a message during the whole run.
     if crate::thread_storage::get_thread_storage().is_lower_main_thread.load(Relaxed) {
         control.set_waiting(is_waiting);
+        if is_waiting { control.cpu_lender.continue_wait() } else { control.cpu_lender.end_wait() }
     }
     if !is_waiting {
         control.record_progress();

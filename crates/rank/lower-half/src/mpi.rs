@@ -100,6 +100,9 @@ impl MpiLibrary {
         let library = link.report_waiting(|| Self::initialize(launch))?;
         let is_multiple = library.thread_level == THREAD_MULTIPLE;
         link.get_control().wait_state.is_thread_multiple.store(is_multiple, Relaxed);
+        if !is_multiple {
+            crate::progress_hook::register_progress_hook();
+        }
         Ok(library)
     }
 

@@ -55,10 +55,11 @@ pub struct ControlBlock {
     pub abort_state: crate::AbortState,
     pub lease: crate::Lease,
     pub late_cut: crate::LateCutState,
+    pub cpu_lender: crate::CpuLender,
 }
 
 // An agent with a shorter block of the same `LINK_VERSION` provides only one page. Only the image
-// runtime uses `late_cut`, and that is part of the agent.
+// runtime uses `late_cut` and the later fields, and it is part of the agent.
 const _: () = assert!(std::mem::offset_of!(ControlBlock, late_cut) <= 4096);
 
 impl ControlBlock {

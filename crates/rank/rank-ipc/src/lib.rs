@@ -4,6 +4,7 @@
 mod abort_state;
 mod connection;
 mod control_block;
+mod cpu_lender;
 pub mod dumpable_flag;
 pub mod environment;
 mod file_digest;
@@ -29,6 +30,7 @@ mod wait_state;
 pub use abort_state::AbortState;
 pub use connection::{AgentAddress, AgentConnection};
 pub use control_block::{ControlBlock, NO_LIMIT, SharedControlBlock};
+pub use cpu_lender::{CpuLender, Grant};
 pub use file_digest::FileDigest;
 pub use image::{HostProperty, HostVariable, ImageTrailer, LaunchRecord, MpiContext, MpiLaunch};
 pub use image_functions::ImageFunctions;

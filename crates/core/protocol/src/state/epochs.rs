@@ -1,7 +1,10 @@
 //! The entries that open, commit and abort an epoch.
 
+use std::time::Duration;
+
 use respare_types::event::{Event, OutageCause};
 use respare_types::ranks::{CheckpointMode, Cut};
+use respare_types::signal::SIGTERM;
 use respare_types::transfer::Pace;
 
 use super::{JobState, OpenEpoch, Phase, SavedEpoch};
@@ -18,8 +21,22 @@ impl JobState {
         match self.open.filter(runs_beside_program) {
             None => Pace::FullSpeed,
             Some(_) if self.saved.is_some() && self.is_awaiting_pieces() => Pace::Urgent,
-            Some(_) => Pace::Background,
+            Some(open) => {
+                let timeout =
+                    self.find_wait_timeout(open).filter(|_| self.encoding_choice.uses_waits());
+                timeout.map_or(Pace::Background, Pace::InWaits)
+            }
         }
+    }
+
+    /// Returns for how long the encoding of `open` may wait for idle CPUs, unless anything waits for that epoch.
+    fn find_wait_timeout(&self, open: OpenEpoch) -> Option<Duration> {
+        let is_unhurried = open.purpose == EpochPurpose::Periodic
+            && !self.stop_requested
+            && !self.has_handover()
+            && self.signals.iter().all(|(signal, _)| signal.number != SIGTERM)
+            && self.members.values().all(|member| !member.is_draining);
+        Some(self.get_checkpoint_interval(self.run_time).filter(|_| is_unhurried)? / 2)
     }
 
     /// Returns whether no transfer is planned, so that every node can encode.
@@ -55,9 +72,20 @@ impl JobState {
 
     pub(super) fn commit_epoch(&mut self, commit: &Commit, events: &mut Vec<Event>) {
         let &Commit { epoch, step, statistics, run_time, .. } = commit;
+        let used_waits = match self.get_encoding_pace() {
+            Pace::FullSpeed | Pace::Urgent => None,
+            pace => Some(pace != Pace::Background),
+        };
         let Some(OpenEpoch { purpose, .. }) = self.open.take_if(|open| open.epoch == epoch) else {
             return;
         };
+        self.encoding_choice.record_save(
+            epoch,
+            self.generation,
+            used_waits,
+            statistics.save_time,
+            statistics.slowdown,
+        );
         for (stripe, &digest) in self.stripes.iter_mut().zip(&commit.stripe_digests) {
             stripe.digest = digest;
             let held_slots = stripe.slots.iter_mut().filter(|slot| slot.holder.is_some());

@@ -1,6 +1,7 @@
 //! The replicated state of a job: a pure function of the log.
 
 mod apply;
+mod encoding_choice;
 mod epochs;
 mod handover;
 mod membership;
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 use crate::entry::Candidate;
 pub use crate::entry::{EpochPurpose, EpochStatistics};
 use crate::{CheckpointInterval, JobConfig};
+pub use encoding_choice::EncodingChoice;
 pub use handover::Handover;
 pub use neighbors::HostHistory;
 pub use outage::Outage;
@@ -107,6 +109,7 @@ pub struct JobState {
     pub slow_slots: BTreeSet<(u32, u32)>,
     pub counters: Counters,
     pub cost_history: CostHistory,
+    pub encoding_choice: EncodingChoice,
     /// The job's run time at the last commit.
     pub run_time: Duration,
 }
@@ -259,6 +262,7 @@ impl JobState {
             reassigned_requests: BTreeSet::new(),
             slow_slots: BTreeSet::new(),
             counters: Counters::default(),
+            encoding_choice: EncodingChoice::default(),
             cost_history: CostHistory::default(),
             run_time: Duration::ZERO,
         };
