@@ -1,15 +1,18 @@
 //! Makes a rank yield its CPU when UCX has nothing to do. MPICH 4.0 has no setting for that, and on
-//! an oversubscribed host each message would cost a time slice.
+//! an oversubscribed host each message would cost a time slice. It has no hook in its progress loop either,
+//! so the lower half of an image gets one here.
 
-use core::ffi::{c_uint, c_void};
-use core::sync::atomic::AtomicBool;
+use core::ffi::{c_int, c_uint, c_void};
 use core::sync::atomic::Ordering::Relaxed;
+use core::sync::atomic::{AtomicBool, AtomicUsize};
 
 use respare_interpose::{export, get_variable};
 
 use crate::UcxFunction;
 
 static MUST_YIELD: AtomicBool = AtomicBool::new(false);
+/// The address of an `extern "C" fn() -> c_int`, or 0.
+static IDLE_CALLBACK: AtomicUsize = AtomicUsize::new(0);
 static PROGRESS: UcxFunction = UcxFunction::new(c"ucp_worker_progress");
 
 #[used]
@@ -20,11 +23,21 @@ extern "C" fn read_environment() {
     MUST_YIELD.store(get_variable(c"RESPARE_OVERSUBSCRIBED").is_some(), Relaxed);
 }
 
+/// Makes each idle poll of UCX call `callback`. Like `opal_progress_register`, it returns 0.
+#[unsafe(no_mangle)]
+extern "C" fn respare_register_ucx_callback(callback: extern "C" fn() -> c_int) -> c_int {
+    IDLE_CALLBACK.store(callback as usize, Relaxed);
+    0
+}
+
 export! {
     fn ucp_worker_progress(worker: *mut c_void) -> c_uint = {
         let event_count = PROGRESS.call_with(worker);
         if event_count == 0 && MUST_YIELD.load(Relaxed) {
             libc::sched_yield();
+        }
+        if let (0, address @ 1..) = (event_count, IDLE_CALLBACK.load(Relaxed)) {
+            core::mem::transmute::<usize, extern "C" fn() -> c_int>(address)();
         }
         event_count
     };

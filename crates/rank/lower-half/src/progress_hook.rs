@@ -17,11 +17,12 @@ extern "C" fn offer_cpu() -> c_int {
     0
 }
 
-/// Only one thread at a time may call MPI. A library other than Open MPI has no such hook.
+/// Only one thread at a time may call MPI. There is no hook in a library of the MPICH family without UCX.
 pub fn register_progress_hook() {
-    let address = find_symbol(c"opal_progress_register");
-    if address != 0 {
-        // SAFETY: the function has this signature in Open MPI 4 and 5. After an error, no CPU is lent.
+    let addresses = [c"opal_progress_register", c"respare_register_ucx_callback"].map(find_symbol);
+    if let Some(address) = addresses.into_iter().find(|&address| address != 0) {
+        // SAFETY: the functions of Open MPI 4 and 5, and of `respare-ucx-preload`, have this signature. After an
+        // error, no CPU is lent.
         unsafe { std::mem::transmute::<usize, RegisterFunction>(address)(offer_cpu) };
     }
 }
