@@ -25,6 +25,8 @@ const MAX_BURST_BYTES: f64 = 300e3;
 const MIN_PROGRESS_FRACTION: f64 = 0.4;
 const MIN_CHECK_COUNT: u32 = 8;
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A program can compute for this long without a wait, and still have enough of them.
+const MAX_INITIAL_TIME: Duration = Duration::from_secs(4);
 
 type Work = BoxFuture<'static, Result<()>>;
 
@@ -77,6 +79,12 @@ impl Drop for Registration<'_> {
     fn drop(&mut self) {
         self.cpus.change_lanes(|lanes| lanes.retain(|lane| !Arc::ptr_eq(lane, &self.lane)));
     }
+}
+
+fn is_on_schedule(elapsed: Duration, timeout: Duration, sent_fraction: f64) -> bool {
+    elapsed < MAX_INITIAL_TIME.min(timeout / MIN_CHECK_COUNT)
+        || elapsed < timeout
+            && sent_fraction >= MIN_PROGRESS_FRACTION * elapsed.div_duration_f64(timeout)
 }
 
 impl LentCpus {
@@ -178,22 +186,16 @@ impl LentCpus {
         self.change_lanes(|lanes| lanes.push(Arc::clone(&lane)));
         let (started_at, interval) =
             (Instant::now(), MAX_CHECK_INTERVAL.min(timeout / MIN_CHECK_COUNT));
-        let mut elapsed_fraction = 0.0;
-        while elapsed_fraction < 1.0
-            && self.has_ranks()
-            && slicer.get_sent_fraction() >= MIN_PROGRESS_FRACTION * elapsed_fraction
+        while self.has_ranks()
+            && is_on_schedule(started_at.elapsed(), timeout, slicer.get_sent_fraction())
         {
             if let Ok(result) = tokio::time::timeout(interval, lane.result.wait()).await {
                 return result.clone();
             }
-            elapsed_fraction = started_at.elapsed().div_duration_f64(timeout);
         }
         drop(registration);
-        tracing::debug!(
-            elapsed_fraction,
-            sent_fraction = slicer.get_sent_fraction(),
-            "a lane continues in slices"
-        );
+        let (elapsed, sent_fraction) = (started_at.elapsed(), slicer.get_sent_fraction());
+        tracing::debug!(?elapsed, ?timeout, sent_fraction, "a lane continues in slices");
         let Some(work) = lane.work.lock().expect(POISONED).take() else {
             return lane.result.wait().await.clone();
         };
@@ -205,6 +207,15 @@ impl LentCpus {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn lane_leaves_the_waits_early_without_progress_and_always_at_the_timeout() {
+        let cases = [(3, 0.0), (4, 0.0), (40, 0.3), (40, 0.2), (60, 0.99)];
+        let results = cases.map(|(seconds, fraction)| {
+            is_on_schedule(Duration::from_secs(seconds), Duration::from_secs(60), fraction)
+        });
+        assert_eq!(results, [true, false, true, false, false]);
+    }
 
     #[test]
     fn pause_earns_at_most_one_burst() {
