@@ -12,6 +12,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [The cost behind the automatic interval](checkpoint-interval.md)
 - [The cost between epochs](cost-between-epochs.md)
 - [Idle agents](idle-agents.md)
+- [Encoding in the program's waits](encoding-in-waits.md)
 - [The cost of the fixes after 0.3.0](cost-of-bug-fixes.md)
 - [The cost of the fixes after 4d09dfa5](cost-of-fixes-after-4d09dfa5.md)
 - [Figures of release 0.1](figures-0.1.md)
