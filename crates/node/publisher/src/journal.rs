@@ -21,7 +21,13 @@ pub struct Journal {
     pub has_overflowed: bool,
     /// From the first event to the seal.
     pub duration: Duration,
+    /// The time that one step of a replay takes on this file system, or zero if the journal is too short to need
+    /// that measurement. `None` in a plan of ab02e507 or an earlier release.
+    pub step_time: Option<Duration>,
 }
+
+/// The fields that a plan stores in the place of a [`Journal`]. Later ones follow the rest of the plan.
+pub(crate) type StoredFields<Events> = (Events, bool, Duration);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Event {
@@ -85,6 +91,17 @@ impl EventKind {
 }
 
 impl Journal {
+    pub(crate) fn from_stored_fields(
+        (events, has_overflowed, duration): StoredFields<Vec<Event>>,
+        step_time: Option<Duration>,
+    ) -> Self {
+        Self { events, has_overflowed, duration, step_time }
+    }
+
+    pub(crate) fn get_stored_fields(&self) -> StoredFields<&[Event]> {
+        (&self.events, self.has_overflowed, self.duration)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.events.is_empty() && !self.has_overflowed
     }
@@ -101,6 +118,9 @@ impl Journal {
         self.events.extend(other.events);
         self.has_overflowed |= other.has_overflowed;
         self.duration = self.duration.max(other.duration);
+        // The workers measure at the same time, and so delay each other.
+        let step_times = self.step_time.into_iter().chain(other.step_time);
+        self.step_time = step_times.min_by_key(|&time| (time.is_zero(), time));
     }
 
     /// Lists the files that the program has created with `O_EXCL`.

@@ -165,9 +165,10 @@ fn write_plan_file(
         batch.plan_count,
         batch.previous_epoch,
         &batch.changes,
-        &batch.journal,
+        batch.journal.get_stored_fields(),
         generation,
         base_inodes,
+        batch.journal.step_time,
     ));
     write_synced_file(directory, path, &bytes)
 }
@@ -222,6 +223,7 @@ fn decode_plan(bytes: &[u8], saved_at: FileTime) -> postcard::Result<Plan> {
             postcard::take_from_bytes(bytes)?;
         let generation = take_optional_field(&mut rest)?;
         let base_inodes = take_optional_field(&mut rest)?;
+        let journal = Journal::from_stored_fields(journal, take_optional_field(&mut rest)?);
         return Ok(Plan {
             plan_count,
             previous_epoch,
@@ -242,7 +244,7 @@ fn decode_plan(bytes: &[u8], saved_at: FileTime) -> postcard::Result<Plan> {
         plan_count: plan_count.get(),
         previous_epoch,
         changes: changes.collect(),
-        journal,
+        journal: Journal::from_stored_fields(journal, None),
         saved_at,
         generation: None,
         base_inodes: Vec::new(),

@@ -2,8 +2,14 @@
 //!
 //! A version is needed only if another name changes between it and its successor.
 
+mod dropped_versions;
+mod limits;
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeSet, HashMap, HashSet};
 
+use self::limits::ReplayLimits;
 use crate::attributes::Attributes;
 use crate::journal::Journal;
 use crate::name::OutputName;
@@ -11,12 +17,6 @@ use crate::order::FileTime;
 use crate::record::{Change, ChangeKind};
 use crate::versions::{Cause, End, Lifetime, Version, Versions};
 
-/// One epoch publishes at most this many versions beside the last one of each name, and
-/// [`INTERMEDIATES_PER_MILLISECOND`] more for its duration. A replay that is slower than the program
-/// would otherwise make each epoch longer than the one before.
-const BASE_INTERMEDIATE_COUNT: u128 = 4096;
-const INTERMEDIATES_PER_MILLISECOND: u128 = 2;
-const MAX_INTERMEDIATE_COUNT: u128 = 65_536;
 /// The most bytes of whole files that one epoch copies to show them while they were incomplete.
 const MAX_COPIED_BYTES: u64 = 128 << 20;
 /// A larger file is not copied only to show attributes that the program has later changed.
@@ -80,11 +80,20 @@ impl<'a> Replay<'a> {
         let mut this = Self { steps, lifetimes, absent_names, changes_by_kind };
         this.remove_concurrent_creations(&journal.list_exclusive_names().collect());
         this.merge_adjacent_steps();
-        this.complete_lifetimes(&this.find_costly_lifetimes());
-        let count =
-            BASE_INTERMEDIATE_COUNT + INTERMEDIATES_PER_MILLISECOND * journal.duration.as_millis();
-        let max_step_count = changes.len() + count.min(MAX_INTERMEDIATE_COUNT) as usize;
+        let limits = ReplayLimits::from_journal(journal);
+        let costly_indexes = this.find_costly_lifetimes(limits.copied_file_bytes);
+        if limits.advances_successors {
+            this.advance_successors(&costly_indexes);
+        }
+        this.complete_lifetimes(&costly_indexes);
+        if this.steps.len() > changes.len().saturating_add(limits.count_with_logs) {
+            this.drop_open_log_versions();
+        }
+        let max_step_count = changes.len() + limits.total_count;
         if this.steps.len() > max_step_count {
+            if limits.advances_successors {
+                this.advance_successors(&this.find_data_lifetimes());
+            }
             this.complete_lifetimes(&HashSet::from_iter(0..this.lifetimes.len()));
         }
         let is_valid = |Step { version, change, end, .. }: &Step| {
@@ -136,7 +145,7 @@ impl<'a> Replay<'a> {
         // Each step comes with whether its name is absent before it.
         let mut steps = Vec::<(Step, bool)>::new();
         let mut absent_names = self.absent_names.clone();
-        for step in std::mem::take(&mut self.steps) {
+        for mut step in std::mem::take(&mut self.steps) {
             let Version { name, lifetime_index, cause, position, .. } = step.version;
             let mut was_absent = match lifetime_index {
                 Some(_) => absent_names.remove(name),
@@ -153,7 +162,8 @@ impl<'a> Replay<'a> {
                 last.version.name == name
                     && (last.version.lifetime_index.is_some() || lifetime_index.is_none())
             };
-            while let Some((_, was_absent_earlier)) = steps.pop_if(is_superseded) {
+            while let Some((earlier, was_absent_earlier)) = steps.pop_if(is_superseded) {
+                step.version.is_closed |= earlier.version.is_closed;
                 was_absent = was_absent_earlier;
                 if is_temporary_file {
                     break;
@@ -176,7 +186,7 @@ impl<'a> Replay<'a> {
     }
 
     /// Returns the lifetimes whose partial versions cannot be reconstructed, or would cost too many bytes.
-    fn find_costly_lifetimes(&self) -> HashSet<usize> {
+    fn find_costly_lifetimes(&self, max_file_bytes: u64) -> HashSet<usize> {
         let (mut costs, mut costly_indexes) = (BTreeSet::new(), HashSet::new());
         for step in self.steps.iter().filter(|step| step.is_partial) {
             let Some(index) = step.version.lifetime_index else { continue };
@@ -192,7 +202,7 @@ impl<'a> Replay<'a> {
         let mut byte_count = 0;
         for (length, index) in costs {
             byte_count += length;
-            if byte_count > MAX_COPIED_BYTES {
+            if byte_count > MAX_COPIED_BYTES || length > max_file_bytes {
                 costly_indexes.insert(index);
             }
         }

@@ -32,7 +32,10 @@ pub struct Lifetime<'a> {
     pub end: End<'a>,
     /// In the order of the writes.
     pub overwrites: Vec<Overwrite<'a>>,
+    /// Whether an earlier version lacks bytes that were not saved.
     pub has_unsaved_overwrite: bool,
+    /// The index of the first version whose writes have discarded such bytes.
+    pub first_unsaved_index: Option<usize>,
     /// The name and the length that the file has had at the start of the epoch, if the program then changes it.
     pub initial_file: Option<(&'a OutputName, u64)>,
     /// The name that its inode has had at the start of the epoch. A truncating open begins a lifetime, but keeps the inode.
@@ -40,6 +43,12 @@ pub struct Lifetime<'a> {
     version_indexes: Vec<usize>,
     /// Set from an open until a reported write. The file can change meanwhile, by `sendfile` or a mapping.
     unreported: Option<Unreported>,
+}
+
+impl Lifetime<'_> {
+    pub fn count_versions(&self) -> usize {
+        self.version_indexes.len()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -72,6 +81,15 @@ pub struct Version<'a> {
     pub process: (u32, u32),
     /// Whether this is the version that the seal has found.
     pub is_final: bool,
+    /// Whether a process has closed the file before its next version.
+    pub is_closed: bool,
+}
+
+impl Version<'_> {
+    /// Returns whether writes between two tickets have made this version.
+    pub fn is_write(&self) -> bool {
+        self.position % 2 == 1 && self.cause == Cause::Other
+    }
 }
 
 /// The indexes of `versions` follow the program's order for each name and for each lifetime.
@@ -159,6 +177,9 @@ impl<'a> Versions<'a> {
                     Some(Unreported { length, modified, close_position: None });
             }
             EventKind::Close => {
+                if let Some(&version_index) = self.lifetimes[index].version_indexes.last() {
+                    self.versions[version_index].is_closed = true;
+                }
                 if let Some(unreported) = &mut self.lifetimes[index].unreported {
                     unreported.close_position = Some(position);
                 }
@@ -201,6 +222,8 @@ impl<'a> Versions<'a> {
             EventKind::UnsavedOverwrite => {
                 let lifetime = &mut self.lifetimes[index];
                 lifetime.has_unsaved_overwrite |= lifetime.version_indexes.len() > 1;
+                lifetime.first_unsaved_index =
+                    lifetime.first_unsaved_index.or(lifetime.version_indexes.last().copied());
             }
         }
     }
@@ -217,6 +240,7 @@ impl<'a> Versions<'a> {
             end: End::Void,
             overwrites: Vec::new(),
             has_unsaved_overwrite: false,
+            first_unsaved_index: None,
             initial_file: None,
             inode_origin: None,
             version_indexes: Vec::new(),
@@ -247,6 +271,7 @@ impl<'a> Versions<'a> {
             cause,
             process: self.process,
             is_final: false,
+            is_closed: false,
         });
     }
 

@@ -10,8 +10,10 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Seek, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use respare_output_client::open_files::parse_path;
+use respare_publisher::directory::{generate_unique_name, rename_path};
 use respare_publisher::error::{IoContext, IoTolerance, Result};
 use respare_publisher::file_system::is_shareable;
 use respare_publisher::journal::{EventKind, Journal};
@@ -34,6 +36,11 @@ pub struct Histories {
 }
 
 const TICKETS_NAME: &str = "tickets";
+/// A shorter journal does not pay for a measurement of the file system.
+const MIN_MEASURED_EVENT_COUNT: usize = 32;
+const STEP_SAMPLE_COUNT: usize = 3;
+/// A step of a replay makes about this many times the requests of one marker.
+const MARKERS_PER_STEP: u32 = 4;
 
 /// Returns the new value of the counter `path`, and its mode.
 fn append_byte(path: &Path, may_create: bool) -> io::Result<(Stamp, u32)> {
@@ -50,7 +57,7 @@ fn append_byte(path: &Path, may_create: bool) -> io::Result<(Stamp, u32)> {
 
 impl Workspace {
     /// Increments the counter `file_name` of this generation; returns as [`append_byte`] does.
-    pub fn extend_counter(&self, file_name: &str) -> Result<(Stamp, u32)> {
+    fn extend_counter(&self, file_name: &str) -> Result<(Stamp, u32)> {
         let path = self.root.join(file_name);
         if let Some(result) =
             append_byte(&path, false).tolerate(ErrorKind::NotFound).context("write", &path)?
@@ -123,6 +130,26 @@ impl Workspace {
             self.take_ticket()?;
             self.extend_counter(SEAL_TIME_NAME)?;
         }
-        Ok(self.journal_writer.take_journal())
+        self.journal_writer.write_tickets.remove_file()?;
+        let journal = self.journal_writer.take_journal();
+        let step_time = match journal.events.len() >= MIN_MEASURED_EVENT_COUNT {
+            true => self.measure_step_time()?,
+            false => Duration::ZERO,
+        };
+        Ok(Journal { step_time: Some(step_time), ..journal })
+    }
+
+    /// Estimates [`Journal::step_time`] from the replacement of a marker, with which each step ends.
+    fn measure_step_time(&self) -> Result<Duration> {
+        let path = self.root.join(format!("step-time-{}", self.worker_index));
+        let mut min_time = Duration::MAX;
+        for _ in 0..STEP_SAMPLE_COUNT {
+            let (temporary, start_time) =
+                (self.root.join(generate_unique_name("step")), Instant::now());
+            self.directory.create_marker("0".as_ref(), &temporary)?;
+            rename_path(&temporary, &path)?;
+            min_time = min_time.min(start_time.elapsed());
+        }
+        Ok(MARKERS_PER_STEP * min_time)
     }
 }

@@ -2,8 +2,8 @@
 //! version of a file that the program has had beside another change.
 //!
 //! The preloaded library reports the first write to a file after each ticket. Such a report takes no
-//! ticket, or two writers would make each other report every write. It extends the file
-//! `generation-G/writes` instead, so that other workers can tell that a file has changed.
+//! ticket, or two writers would make each other report every write. `write_tickets` tells the other
+//! workers of it.
 
 use std::collections::HashSet;
 use std::fs::Metadata;
@@ -25,6 +25,7 @@ use respare_publisher::record::ChangeKind;
 use crate::location::Location;
 use crate::sealer::{MAX_INLINE_BYTES, seal_superseded_entry};
 use crate::workspace::{Entry, Workspace};
+use crate::write_tickets::WriteTickets;
 
 /// The limits of one worker in one epoch. Beyond them, only the last version of each file is published.
 const MAX_EVENT_COUNT: usize = 65_536;
@@ -34,7 +35,6 @@ const MIN_SAVED_FILE_COUNT: usize = 256;
 /// The most overwritten bytes that one worker keeps in memory in one epoch.
 const MAX_OVERWRITTEN_BYTES: u64 = 4 << 20;
 
-const WRITES_NAME: &str = "writes";
 /// Of a file whose change time is that of the last seal.
 pub const SEAL_TIME_NAME: &str = "seal-time";
 
@@ -44,9 +44,9 @@ pub struct JournalWriter {
     first_event_time: Option<Instant>,
     /// The process whose call is being served.
     pub process_id: u32,
-    /// How often this worker has extended the files `tickets` and `writes`.
+    /// How often this worker has extended the file `tickets`.
     pub ticket_count: u64,
-    write_count: u64,
+    pub write_tickets: WriteTickets,
     /// For `vanished_copies`: the names whose working copies have changes, and one whose copy is missing.
     pub unsealed_names: HashSet<OutputName>,
     pub vanished_name: Option<OutputName>,
@@ -66,8 +66,9 @@ pub struct JournalWriter {
 struct SavedVersion {
     name: OutputName,
     event_count: usize,
-    /// The tickets and the write reports of other workers.
-    foreign_counts: (u64, u64),
+    ticket: u64,
+    /// The tickets that other workers have taken until then.
+    foreign_ticket_count: u64,
 }
 
 impl JournalWriter {
@@ -126,12 +127,15 @@ impl Workspace {
             return Ok(());
         }
         let Some(entry) = self.find_staged(name)? else { return Ok(()) };
-        let foreign_counts = self.read_foreign_counts()?;
-        let JournalWriter { journal, last_saved, .. } = &mut self.journal_writer;
+        let ticket = self.histories.current_stamp.map_or(0, |stamp| stamp.ticket);
+        let JournalWriter { journal, last_saved, write_tickets, ticket_count, .. } =
+            &mut self.journal_writer;
+        let foreign_ticket_count = ticket.wrapping_sub(*ticket_count);
         // Nothing but this name has changed since its last saved version, so this one is never shown.
         if let Some(saved) = last_saved
-            && (&saved.name, saved.foreign_counts) == (name, foreign_counts)
+            && (&saved.name, saved.foreign_ticket_count) == (name, foreign_ticket_count)
             && journal.events[saved.event_count..].iter().all(|event| event.name == *name)
+            && !write_tickets.has_foreign_write(&self.root, saved.ticket)?
         {
             journal.events.truncate(saved.event_count);
             return Ok(());
@@ -144,7 +148,7 @@ impl Workspace {
         self.add_event(name, EventKind::Supersede(kind))?;
         let event_count = self.journal_writer.journal.events.len();
         self.journal_writer.last_saved =
-            Some(SavedVersion { name: name.clone(), event_count, foreign_counts });
+            Some(SavedVersion { name: name.clone(), event_count, ticket, foreign_ticket_count });
         Ok(())
     }
 
@@ -183,13 +187,6 @@ impl Workspace {
         )
     }
 
-    fn read_foreign_counts(&self) -> Result<(u64, u64)> {
-        let ticket = self.histories.current_stamp.map_or(0, |stamp| stamp.ticket);
-        let write_count = find_metadata(&self.root.join(WRITES_NAME))?.map_or(0, |it| it.len());
-        let writer = &self.journal_writer;
-        Ok((ticket.wrapping_sub(writer.ticket_count), write_count.wrapping_sub(writer.write_count)))
-    }
-
     /// Returns `None` for a file that is unchanged since the last seal, or would fill the disk.
     fn copy_entry(&mut self, name: &OutputName, entry: &Entry) -> Result<Option<ChangeKind>> {
         let length = entry.metadata.len();
@@ -219,8 +216,9 @@ impl Workspace {
         let Some(name) = self.find_held_name(&report.path, report.inode)? else { return Ok(()) };
         let position = 2 * report.ticket + 1;
         if report.is_first {
-            self.extend_counter(WRITES_NAME)?;
-            self.journal_writer.write_count += 1;
+            let (directory, write_tickets) =
+                (&self.directory, &mut self.journal_writer.write_tickets);
+            write_tickets.record_write(directory, &self.root, self.worker_index, report.ticket)?;
             self.add_event_at(&name, position, EventKind::Write { length: report.file_length })?;
         }
         if report.overwritten_length == 0 {

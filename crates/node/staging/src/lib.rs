@@ -2,7 +2,7 @@
 //!
 //! | Stage | Modules |
 //! |---|---|
-//! | Ranks write | `server`, `client`, `workspace`, `location`, `outside`, `histories`, `identities`, `journal`, `path_calls`, `listings`, `segments`, `respare-staging-preload` |
+//! | Ranks write | `server`, `client`, `workspace`, `location`, `outside`, `histories`, `identities`, `journal`, `write_tickets`, `path_calls`, `listings`, `segments`, `respare-staging-preload` |
 //! | Output that a restore would falsify is refused | `unstaged`, `readers`, `renamed_inputs`, `split_links`, `step_files` |
 //! | Locks and exclusive creations exclude others | `file_locks`, `other_jobs` |
 //! | Calls that bypass glibc are trapped | `filter/` of `respare-staging-preload`, `static_tools` |
@@ -84,6 +84,7 @@ mod workspace;
 mod write_log;
 mod write_monitor;
 mod write_reversal;
+mod write_tickets;
 
 pub use code_files::{find_code_file_outage, find_first_versions, hold_code_files};
 pub use originals::Originals;

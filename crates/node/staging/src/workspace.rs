@@ -14,7 +14,8 @@
 //!     markers/KEY.times        see `directory_times`
 //!     renames/                 see `directory_handles`
 //!     tickets                  see `histories`
-//!     writes, seal-time        see `journal`
+//!     writes/WORKER            see `write_tickets`
+//!     seal-time                see `journal`
 //!     segments/                see `segments`
 //!     copied/INODE             see `readers`
 //! ```
