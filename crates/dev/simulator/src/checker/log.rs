@@ -266,9 +266,12 @@ impl Checker<'_> {
             Event::EpochPostponed { .. } => {
                 let pattern =
                     self.scenario.write_pattern.expect("P5: an epoch without files is postponed");
-                // A worker that is silent during its test looks like a slow file system.
+                // A worker that answers its test late looks like a slow file system.
                 assert!(
-                    !matches!(pattern, WritePattern::History) || self.faulted_at.is_some(),
+                    !matches!(pattern, WritePattern::History)
+                        || self.faulted_at.is_some()
+                        || self.delayed_until > 0
+                        || self.scenario.max_operation_time > TIMEOUT / 2,
                     "P5: a slow history postpones an epoch"
                 );
                 Mark::EpochPostponed
