@@ -124,6 +124,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [Publishing in the program's order](publication-order.md)
 - [Publishing where the program wrote, however it ends](publishing-in-place.md)
 - [Publishing the versions between two seals](publishing-versions.md)
+- [The limits of a replay, and the cost of a file call](replay-limits.md)
 - [Published files have the inodes and link counts of a plain run](published-inode-design.md)
 - [The files of a saved epoch at a job's end](saved-output-files-design.md)
 - [The stdout of the last saved epoch](last-saved-stdout.md)

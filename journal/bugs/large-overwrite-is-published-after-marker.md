@@ -14,8 +14,8 @@ A worker keeps 4 MiB of overwritten bytes per epoch. Beyond that, the file appea
 
 ## Fix
 
-Open. Removing the worker's limit was built and run, and crashed the agent: the preloaded library has its own limit, beyond which it reports no range. Saving
-all overwritten bytes in files was not attempted, and neither were the other rows of the table in `docs/output.md`.
+The file's last content now appears at its first unsaved overwrite, so whatever the program did later follows it; see [the limits of a replay](../replay-limits.md).
+Removing the worker's limit had been tried, and crashed the agent: the preloaded library has its own limit, beyond which it reports no range.
 
 ## Cost
 
@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-The case `large-overwrite-is-published-after-marker`, which is expected to fail.
+The case `large-overwrite-is-published-after-marker`.

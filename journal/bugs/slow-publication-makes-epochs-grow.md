@@ -13,8 +13,7 @@ One node replays the versions of all ranks in order, and the next epoch waits fo
 second. Below the program's rate, the epochs grow until they hold 65,536 versions.
 
 ## Fix
-Open, and not attempted. A limit from the measured rate would give up the order of files sooner, which is a wrong result instead of a longer epoch. The
-right remedy delays the program's calls while a publication lags.
+The limit follows the measured speed of the file system; see [the limits of a replay](../replay-limits.md).
 
 ## Test
-The case `slow-publication-makes-epochs-grow`, an expected failure.
+The case `slow-publication-makes-epochs-grow`.

@@ -381,8 +381,19 @@ impl Workspace {
 
     /// Stores `value` at `path`, unless a value is there already.
     pub fn create_marker(&self, path: &Path, value: impl AsRef<Path>) -> Result<()> {
-        self.directory.create_staging_parents(path)?;
-        self.directory.create_marker(value.as_ref(), path)
+        // The parent nearly always exists, and its `mkdir` is a request to the file server.
+        match self.directory.create_marker(value.as_ref(), path) {
+            Err(error)
+                if matches!(
+                    error.get_io_kind(),
+                    Some(ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle)
+                ) =>
+            {
+                self.directory.create_staging_parents(path)?;
+                self.directory.create_marker(value.as_ref(), path)
+            }
+            result => result,
+        }
     }
 
     /// Returns the path of the marker of an input link whose name the program has given to a directory.
