@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use respare_plan::rates::STEADY_OVERHEAD;
 use respare_plan::{
-    DiskEstimate, Estimate, MULTIPLE_FAILURE_FRACTION, MULTIPLE_FAILURE_SIZE,
+    DiskEstimate, Estimate, MULTIPLE_FAILURE_FRACTION, MULTIPLE_FAILURE_SIZE, OutputPattern,
     RELIABLE_LOSS_PROBABILITY, Scenario,
 };
 use respare_types::Layout;
@@ -91,10 +91,25 @@ pub struct PlanArguments {
     /// The start-up that every recovery repeats: `MPI_Init` with images, all of it with regions.
     #[arg(long, value_name = "D", default_value = "0s", value_parser = parse_duration_or_zero)]
     initialization_time: Duration,
-    /// The rate of the shared file system, for the comparison with checkpoints on disk.
+    /// The size of one restart that the program writes, over all ranks [default: none].
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    restart_size: Option<u64>,
+    /// The time from one restart to the next.
+    #[arg(long, value_name = "D", default_value = "3h", value_parser = parse_duration, requires = "restart_size")]
+    restart_period: Duration,
+    /// The nodes that write a restart, to one shared file or to many: 1 if a single rank does [default: all workers].
+    #[arg(long, value_name = "N", requires = "restart_size")]
+    restart_writers: Option<NonZeroU32>,
+    /// The size at the run's end of the files that the program keeps open [default: none].
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    open_history: Option<u64>,
+    /// The rate at which one node writes to the shared file system.
+    #[arg(long, value_name = "RATE", default_value = "2GB/s", value_parser = parse_rate)]
+    node_disk_rate: u64,
+    /// The rate of the shared file system for all nodes together.
     #[arg(long, value_name = "RATE", default_value = "6827MB/s", value_parser = parse_rate)]
     disk_rate: u64,
-    /// The time to write or read one checkpoint on disk [default: the job's state at --disk-rate].
+    /// The time to write or read one checkpoint on disk [default: a restart, or else the job's state at --disk-rate].
     #[arg(long, value_name = "D", value_parser = parse_duration, conflicts_with = "disk_rate")]
     disk_checkpoint_time: Option<Duration>,
     /// Print JSON.
@@ -142,7 +157,20 @@ pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
         replacement_time: arguments.replacement_time.map(|time| time.as_secs_f64()),
         disk_rate: arguments.disk_rate as f64,
         disk_checkpoint_time: arguments.disk_checkpoint_time.map(|time| time.as_secs_f64()),
+        output: OutputPattern {
+            restart_bytes: arguments.restart_size.unwrap_or(0) as f64,
+            restart_period: arguments.restart_period.as_secs_f64(),
+            writer_count: arguments.restart_writers.map_or(u32::MAX, NonZeroU32::get),
+            history_bytes: arguments.open_history.unwrap_or(0) as f64,
+            client_rate: arguments.node_disk_rate as f64,
+        },
     };
+    ensure!(
+        scenario.get_restart_seconds() < scenario.output.restart_period,
+        "writing a restart takes {:.0} s at --disk-rate and --node-disk-rate, which exceeds the --restart-period of {}",
+        scenario.get_restart_seconds(),
+        format_seconds(scenario.output.restart_period)
+    );
     let shard_size = ByteSize(scenario.get_shard_bytes() as u64);
     ensure!(
         scenario.get_shard_bytes() <= MAX_SHARD_BYTES,
@@ -166,7 +194,7 @@ pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
          with --parity {} a run ends in an unrecoverable loss with a chance of {}; see --replacement-time \
          and --spares",
         format_seconds(scenario.mean_time_between_failures),
-        format_seconds(job.recovery_seconds + job.save_seconds),
+        format_seconds(job.recovery_seconds + job.save_seconds + job.output.recovery_copy_seconds),
         layout.parity_count,
         format_percentage(job.unrecoverable_probability),
     );
@@ -270,6 +298,7 @@ fn format_plan(plan: &Plan, arguments: &PlanArguments) -> String {
                 format_seconds(job.rebuild_seconds)
             ),
         ),
+        ("Output", describe_output(job, arguments)),
         ("Overhead at that interval", format_percentage(job.failure_free_overhead)),
         ("Overhead between checkpoints", format_percentage(arguments.steady_overhead)),
         ("Goodput per wall-clock hour", format_percentage(job.goodput)),
@@ -306,6 +335,19 @@ fn format_plan(plan: &Plan, arguments: &PlanArguments) -> String {
         format_comparison(&plan.other_stripe_widths),
     ]
     .join("\n\n")
+}
+
+fn describe_output(Estimate { output, .. }: &Estimate, arguments: &PlanArguments) -> String {
+    if arguments.restart_size.or(arguments.open_history).is_none() {
+        return "none; see --restart-size and --open-history".to_owned();
+    }
+    format!(
+        "costs {} of the goodput: a restart takes {}, and open files add {} to a checkpoint and {} to a recovery",
+        format_percentage((1.0 - output.goodput_factor).max(0.0)),
+        format_seconds(output.restart_seconds),
+        format_seconds(output.seal_seconds),
+        format_seconds(output.recovery_copy_seconds),
+    )
 }
 
 fn describe_reliable_layout(estimate: Option<Estimate>) -> String {

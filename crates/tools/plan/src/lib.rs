@@ -5,6 +5,7 @@
 mod checkpoint;
 mod failure_count;
 mod loss;
+mod output;
 pub mod rates;
 
 use std::time::Duration;
@@ -15,6 +16,7 @@ use respare_types::ranks::CheckpointMode;
 use serde::Serialize;
 
 pub use loss::{FailureModel, Risk};
+pub use output::{OutputEstimate, OutputPattern};
 
 /// Unless a site knows better, this share of the failures takes `MULTIPLE_FAILURE_SIZE` nodes.
 pub const MULTIPLE_FAILURE_FRACTION: f64 = 0.05;
@@ -62,6 +64,7 @@ pub struct Scenario {
     pub disk_rate: f64,
     /// The measured time of a checkpoint on disk, which replaces the modelled one.
     pub disk_checkpoint_time: Option<f64>,
+    pub output: OutputPattern,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -87,6 +90,8 @@ pub struct Estimate {
     pub recovery_seconds: f64,
     /// The share of the run time that checkpoints take at `interval_seconds`.
     pub failure_free_overhead: f64,
+    /// Both goodputs include it, and the times above do not.
+    pub output: OutputEstimate,
     pub goodput: f64,
     pub goodput_per_node_hour: f64,
     /// Includes the runs that an unrecoverable loss ends, as both goodputs do.
@@ -215,11 +220,16 @@ impl Scenario {
             + self.get_copy_seconds();
         // Work done during a background save counts for the next epoch, and is lost with a failure.
         let overlap_seconds = (save_seconds - cost_seconds).max(0.0);
-        let goodput = self.compute_goodput(
-            interval_seconds + overlap_seconds,
+        let cycle = output::Cycle {
+            work_seconds: interval_seconds + overlap_seconds,
             cost_seconds,
-            recovery_seconds + overlap_seconds,
-        ) / (1.0 + self.steady_overhead);
+            recovery_seconds: recovery_seconds + overlap_seconds,
+        };
+        let output = self.estimate_output(cycle);
+        let goodput =
+            self.compute_goodput(cycle.work_seconds, cost_seconds, cycle.recovery_seconds)
+                * output.goodput_factor
+                / (1.0 + self.steady_overhead);
 
         let worker_count = layout.get_worker_count();
         let member_count = layout.get_member_count() + layout.get_extra_voter_count();
@@ -258,6 +268,7 @@ impl Scenario {
             rebuild_seconds,
             recovery_seconds,
             failure_free_overhead: cost_seconds / (interval_seconds + save_seconds),
+            output,
             goodput,
             goodput_per_node_hour: goodput * f64::from(worker_count) / f64::from(node_count),
             expected_node_hours: f64::from(node_count) * self.run_length / goodput / 3600.0,
@@ -267,27 +278,44 @@ impl Scenario {
         }
     }
 
-    /// Estimates the same job with checkpoints on disk, restarted at once on a replacement node.
+    /// Estimates the same job with checkpoints on disk, restarted at once on a replacement node. A program
+    /// with restarts uses those, and writes them as often as is best.
     pub fn estimate_disk_checkpoints(&self) -> DiskEstimate {
         let job_bytes = self.rank_state_bytes * f64::from(self.layout.rank_count);
         let modelled = (job_bytes / self.disk_rate).max(self.get_shard_bytes() / self.link_rate);
-        let cost = self.disk_checkpoint_time.unwrap_or(modelled);
+        let own_seconds = self.get_restart_seconds();
+        let cost = self.disk_checkpoint_time.unwrap_or(if own_seconds > 0.0 {
+            own_seconds
+        } else {
+            modelled
+        });
         let interval_seconds =
             ((2.0 * cost * self.mean_time_between_failures).sqrt() - cost).max(cost);
         let restart_seconds = self.detection_time + self.initialization_time + cost;
         DiskEstimate {
             checkpoint_seconds: cost,
             interval_seconds,
-            goodput: self.compute_goodput(interval_seconds, cost, restart_seconds),
+            // The run length includes the restarts that the program writes anyway.
+            goodput: (self.compute_goodput(interval_seconds, cost, restart_seconds)
+                / (1.0 - own_seconds / self.output.restart_period))
+                .min(1.0),
         }
     }
 
-    /// Daly's expected run time under exponentially distributed failures, inverted.
-    fn compute_goodput(&self, work_seconds: f64, cost_seconds: f64, restart_seconds: f64) -> f64 {
+    /// Daly's expected run time under exponentially distributed failures.
+    fn compute_wall_seconds(
+        &self,
+        work_seconds: f64,
+        cost_seconds: f64,
+        restart_seconds: f64,
+    ) -> f64 {
         let mean = self.mean_time_between_failures;
-        work_seconds
-            / (mean
-                * (restart_seconds / mean).exp()
-                * ((work_seconds + cost_seconds) / mean).exp_m1())
+        // The bound keeps the times finite for a job that makes no progress.
+        (mean * (restart_seconds / mean).exp() * ((work_seconds + cost_seconds) / mean).exp_m1())
+            .min(1e100)
+    }
+
+    fn compute_goodput(&self, work_seconds: f64, cost_seconds: f64, restart_seconds: f64) -> f64 {
+        work_seconds / self.compute_wall_seconds(work_seconds, cost_seconds, restart_seconds)
     }
 }
