@@ -62,7 +62,7 @@ fn pointer_that_is_overwritten_in_place_never_appears_early() {
 #[test]
 fn slow_replay_drops_the_lines_of_open_logs_and_keeps_records_and_closed_versions() {
     let cycle = format!(
-        "write:history:100000 write:status:1 close:status {}",
+        "write:history:100000 open:idle write:status:1 close:status {}",
         "write:log:1 write:trace:1 open:idle ".repeat(50)
     );
     let calls = format!(
