@@ -60,6 +60,7 @@ pub enum Mark {
     RestoreFailedChecksum,
     SourceFailedChecksum,
     BaseFailedChecksum,
+    SlowSourceFound,
     IncrementalEncoding,
     ScrubFoundCorruption,
     SnapshotRefused,
@@ -96,6 +97,8 @@ pub enum Mark {
     MemberRelocated,
     EpochPostponed,
     LongTransferCompleted,
+    MessageDelayedByPayload,
+    SlowTransferNodeReplaced,
     SaveAbandonedAtProgramEnd,
     /// An open bug; see journal/bugs/write-errors-of-site-fence-healthy-worker.md.
     HealthyWriterReplaced,

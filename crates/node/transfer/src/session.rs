@@ -9,7 +9,8 @@ use futures::future::{OptionFuture, try_join_all};
 use futures::try_join;
 use respare_coding::SEGMENT_BYTES;
 use respare_shard::{BufferPool, Shard};
-use respare_types::transfer::{TransferError, TransferRequest, combine_manifest_digests};
+use respare_types::transfer::{Pace, TransferError, TransferRequest, combine_manifest_digests};
+use tokio::sync::SetOnce;
 use tokio::task::{JoinError, JoinSet};
 
 use crate::clock::JobClock;
@@ -18,11 +19,13 @@ use crate::destination::Destination;
 use crate::engine::Resources;
 use crate::lane::{LaneStreams, run_lane};
 use crate::layout::ShardLayout;
-use crate::pacing::Pacing;
+use crate::link_monitor::monitor_links;
+use crate::pacing::{Pacing, SendRate};
 use crate::plan::{BLOCK_SEGMENTS, Plan};
 use crate::roles::{LocalSource, Roles, is_copy};
 use crate::stream::Result;
 use crate::survey::{Survey, survey_segments};
+use crate::traffic_meter::TrafficMeter;
 use crate::wire::{Introduction, Opening, Outline, StreamKey};
 
 /// The socket buffers of one lane in each direction. The kernel doubles it for its own overhead.
@@ -34,7 +37,11 @@ const MIN_STREAM_BUFFER_BYTES: usize = 64 << 10;
 pub struct Session {
     pub roles: Roles,
     pub connections: Arc<Connections>,
+    pub pace: Pace,
+    pub can_replace_source: bool,
     pub pacing: Option<Pacing>,
+    pub send_rate: SendRate,
+    pub meter: TrafficMeter,
     pub clock: JobClock,
     /// The CPUs to which a source deals out its sliced lanes.
     pub lane_cpus: Vec<usize>,
@@ -65,9 +72,10 @@ pub async fn run_transfer(
     let roles = Roles::new(request, connections.get_local_peer())?;
     connections
         .retain_peers(&roles.participants.iter().map(|entry| entry.peer).collect::<Vec<_>>());
-    let pacing = Pacing::choose(request, max_encoding_rate, &roles);
+    let pacing = Pacing::choose(request, max_encoding_rate, &roles, &resources.send_rate);
     let config = &resources.config;
-    let thread_count = pacing.map_or(config.thread_count, |_| config.sliced_thread_count).max(1);
+    let thread_count =
+        pacing.as_ref().map_or(config.thread_count, |_| config.sliced_thread_count).max(1);
     let lane_buffer_bytes = MAX_LANE_BUFFER_BYTES
         .max(roles.source_count * PREFERRED_STREAM_BUFFER_BYTES)
         .min(config.socket_buffer_bytes / thread_count);
@@ -79,7 +87,11 @@ pub async fn run_transfer(
     let session = Arc::new(Session {
         roles,
         connections,
+        pace: request.pace,
+        can_replace_source: request.can_replace_source,
         pacing,
+        send_rate: resources.send_rate.clone(),
+        meter: TrafficMeter::default(),
         clock,
         lane_cpus,
         lane_buffer_bytes,
@@ -93,13 +105,16 @@ pub async fn run_transfer(
     let changed_bytes =
         roles.source.as_ref().map_or(0, |source| survey.count_changed_bytes(&source.shard));
     let surveyed = requested_at.elapsed();
-    let introduction = Introduction { thread_count, outlines, survey };
+    let introduction = Introduction { thread_count, is_sliced: is_sliced_source, outlines, survey };
     let (mut first_streams, mut introductions) = session.open_lane(0, introduction).await?;
     let started_at = Instant::now();
     let surveys = introductions.values_mut().map(|entry| std::mem::take(&mut entry.survey));
     let surveys: Vec<_> = surveys.collect();
     let is_incremental = agree_on_base(roles, &surveys, &mut first_streams).await?;
     let max_lane_count = introductions.values().map(|entry| entry.thread_count).min().unwrap_or(1);
+    // Slices cost the program more if their blocks are short.
+    let needs_short_pipeline =
+        !roles.is_on_one_address() && !introductions.values().any(|entry| entry.is_sliced);
     let worker_count = match is_copy(request) {
         true => introductions[&0].outlines.len().max(1),
         false => roles.source_count,
@@ -112,6 +127,7 @@ pub async fn run_transfer(
         &surveys,
         is_incremental,
         max_lane_count,
+        needs_short_pipeline,
     ));
     drop(surveys);
     let planned = requested_at.elapsed();
@@ -139,7 +155,14 @@ pub async fn run_transfer(
         };
         lanes.spawn_on(lane, runtime);
     }
-    join_tasks(lanes).await?;
+    let lanes_ended = SetOnce::new();
+    let lane_results = async {
+        join_tasks(lanes).await?;
+        lanes_ended.set(()).expect("it is set only here");
+        Ok(())
+    };
+    // A lane's error comes first, because it names the cause.
+    try_join!(lane_results, monitor_links(&session, &plan, &lanes_ended))?;
     let destination = destination.map(|shared| Arc::into_inner(shared).expect("all lanes ended"));
     let shard = destination.map(Destination::finish).transpose()?.map(Arc::new);
     tracing::debug!(

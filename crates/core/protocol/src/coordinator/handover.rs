@@ -217,6 +217,7 @@ impl Coordinator {
             return Some(Entry::CancelHandover { reason: "a node fails or shuts down".to_owned() });
         }
         let elapsed = self.handover_timers.copy.get_elapsed(*id, now);
+        let elapsed = self.detector.payload.limit_to_idle_time(None, elapsed, now);
         let get_result = |&node| {
             let (reported_id, result) = self.get_report(node)?.repair.as_ref()?;
             (reported_id == id).then_some(result)
@@ -233,7 +234,7 @@ impl Coordinator {
         let mut results = successors.keys().chain(successors.values()).filter_map(get_result);
         let shard_bytes = state.saved.map_or(0, |saved| saved.statistics.max_node_state_bytes);
         let reason = match results.find_map(|result| result.as_ref().err()) {
-            Some(error) => error.clone(),
+            Some(error) => error.to_string(),
             None if elapsed < get_transfer_deadline(state, shard_bytes) => return None,
             None => "it missed its deadline".to_owned(),
         };

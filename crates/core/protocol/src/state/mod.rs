@@ -8,6 +8,7 @@ mod neighbors;
 mod outage;
 mod pieces;
 mod rank_failures;
+mod refusals;
 mod replacements;
 mod signals;
 mod speculation;
@@ -20,7 +21,6 @@ use std::time::Duration;
 use respare_types::environment::EnvironmentChanges;
 use respare_types::event::{Outcome, Role};
 use respare_types::interval::CostHistory;
-use respare_types::pacing::EncodingPacer;
 use respare_types::ranks::{Cut, RankFailure};
 use respare_types::signal::JobSignal;
 use respare_types::{
@@ -35,6 +35,7 @@ pub use handover::Handover;
 pub use neighbors::HostHistory;
 pub use outage::Outage;
 pub use rank_failures::RankFailureHistory;
+pub use refusals::Refusals;
 pub use speculation::Speculation;
 pub use stripe::{Repair, Slot, Stripe};
 
@@ -56,6 +57,8 @@ pub struct JobState {
     /// The nodes that were fenced for a fault while they were alive. As spares they are assigned last.
     pub faulty_nodes: BTreeSet<NodeId>,
     pub hosts: HostHistory,
+    /// Empty once the job runs.
+    pub refusals: Refusals,
     pub voters: BTreeSet<Incarnation>,
     pub learners: BTreeSet<Incarnation>,
     /// The voters before the last handover, while an entry needs a majority of them too.
@@ -108,7 +111,6 @@ pub struct JobState {
     pub slow_slots: BTreeSet<(u32, u32)>,
     pub counters: Counters,
     pub cost_history: CostHistory,
-    pub encoding_pacer: EncodingPacer,
     /// The job's run time at the last commit.
     pub run_time: Duration,
 }
@@ -231,6 +233,7 @@ impl JobState {
             broken_links: BTreeMap::new(),
             faulty_nodes: BTreeSet::new(),
             hosts: HostHistory::default(),
+            refusals: Refusals::default(),
             voters: BTreeSet::from([incarnation]),
             learners: BTreeSet::new(),
             previous_voters: BTreeSet::new(),
@@ -262,7 +265,6 @@ impl JobState {
             slow_slots: BTreeSet::new(),
             counters: Counters::default(),
             cost_history: CostHistory::default(),
-            encoding_pacer: EncodingPacer::default(),
             run_time: Duration::ZERO,
         };
         state.admit_candidate(&first_member, &mut Vec::new());

@@ -44,10 +44,16 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         !arguments.node.spares_on_demand || arguments.join || arguments.launcher_port.is_some(),
         "--spares-on-demand needs `respare run`; with `respare agent`, use --spare-command"
     );
-    anyhow::ensure!(
-        arguments.node.on_finish.is_none() || arguments.join || arguments.launcher_port.is_some(),
-        "--on-finish needs `respare run`"
-    );
+    for (option, is_given) in [
+        ("--on-finish", arguments.node.on_finish.is_some()),
+        ("--run-id", arguments.node.run_id.is_some()),
+        ("--label-stdout", arguments.node.label_stdout.is_some()),
+    ] {
+        anyhow::ensure!(
+            !is_given || arguments.join || arguments.launcher_port.is_some(),
+            "{option} needs `respare run`"
+        );
+    }
     anyhow::ensure!(
         !arguments.node.hosts.is_given() || arguments.launcher_port.is_some(),
         "--hosts, --host-file and --remote-start need `respare run`; with `respare agent`, use --seeds"
@@ -200,6 +206,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
             && (arguments.secret_file.is_none() || launcher_address.is_some()))
         .then(|| secret.clone()),
         is_part_of_launch,
+        has_run_id: arguments.node.run_id.is_some(),
         owner_step: step.clone().filter(|_| is_part_of_launch),
         launch: take_over.map(|(_, launch)| launch),
         job: OnceLock::new(),
