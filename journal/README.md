@@ -38,6 +38,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [Incremental epochs](incremental-epochs.md)
 - [Packed snapshots and the measured budget](packed-images.md)
 - [Parity on the workers](parity-on-workers.md)
+- [Four parity rows on the same nodes](four-parity-rows.md)
 - [The live memory of a blocking epoch](live-shard-design.md)
 - [Allocating snapshots before the cut](preallocation.md)
 - [The snapshot copy](snapshot-copy.md)

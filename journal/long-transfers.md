@@ -50,7 +50,10 @@ between a saturated host and random peers for up to 3 timeouts.
 |---|---|---|
 | ab02e507 | 4 in 5 attempted saves, none of which was saved; the fifth missed its deadline | 79 of 120 |
 | Payload as progress, and 2 timeouts for retransmissions | 1 in 4 saves and a rebuild | 0 of 650 |
-| The same with 4 timeouts | Not measured yet | 0 of 200 |
+| The same with 4 timeouts | 0 in 9 attempted saves, 7 of them saved | 0 of 200 |
+
+In that last run the program's end aborted one save, and the first missed its deadline, so no node had reported payload for 33 s. Probably one
+stream had backed off that far, which was not verified. All these runs precede the rate control of background saves.
 
 Each node counts the bytes from each peer that have passed their checksums. It reports them four times per timeout, with the senders
 of the latest sample, and has no timer without a transfer. Such a report causes no decision of its own.

@@ -59,6 +59,7 @@ mod tests {
                 rank_groups: Default::default(),
                 stripe_width: 1,
                 parity_count,
+                extra_row_count: 0,
                 spare_count: 0,
             };
             let count = get_bootstrap_seed_limit(&layout).min(2 * parity_count as usize + 1);

@@ -15,6 +15,7 @@ fn create_layout(worker_count: u32, stripe_width: u32, parity_count: u32) -> Lay
         rank_groups: Default::default(),
         stripe_width,
         parity_count,
+        extra_row_count: 0,
         spare_count: 0,
     }
 }

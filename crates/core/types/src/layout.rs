@@ -34,6 +34,8 @@ pub struct Layout {
     pub stripe_width: u32,
     /// The number of parity nodes per stripe (m).
     pub parity_count: u32,
+    /// The further parity rows per stripe, which have no node. The workers hold them if they have the memory.
+    pub extra_row_count: u32,
     pub spare_count: u32,
 }
 
@@ -58,6 +60,20 @@ impl Layout {
 
     /// The range of `--stripe-width auto`.
     pub const AUTOMATIC_STRIPE_WIDTHS: RangeInclusive<u32> = 16..=64;
+
+    /// The parity nodes per stripe without `--parity`.
+    pub const DEFAULT_PARITY_COUNT: u32 = 2;
+    const DEFAULT_EXTRA_ROW_COUNT: u32 = 2;
+    /// In a narrower stripe, those rows would take over 13% of a worker's state.
+    const MIN_EXTRA_ROW_WIDTH: u32 = 32;
+
+    /// Returns this layout with the extra rows of a job without `--parity`.
+    pub fn with_default_extra_rows(self) -> Self {
+        let extended = Self { extra_row_count: Self::DEFAULT_EXTRA_ROW_COUNT, ..self };
+        let is_wide = extended.validate().is_ok()
+            && self.get_worker_count() / self.get_stripe_count() >= Self::MIN_EXTRA_ROW_WIDTH;
+        if is_wide { extended } else { Self { extra_row_count: 0, ..self } }
+    }
 
     /// Returns this layout with the widest automatic stripes over which `domain_size` nodes that fail
     /// together spread one to a stripe, or else at most m to a stripe. Narrower stripes than the
@@ -92,7 +108,7 @@ impl Layout {
                 return Err(LayoutError::Zero(option));
             }
         }
-        if stripe_width.saturating_add(parity_count) > 256 {
+        if stripe_width.saturating_add(parity_count).saturating_add(self.extra_row_count) > 256 {
             return Err(LayoutError::StripeTooWide { stripe_width, parity_count });
         }
         let check_limit = |option, value, limit| match value > limit {
@@ -152,9 +168,14 @@ impl Layout {
         self.get_worker_count() + self.get_stripe_count() * self.parity_count
     }
 
-    /// Returns the size of the coordinator's Raft group, 2m + 1.
+    /// Returns the parity rows per stripe, which are the most failures that it can survive.
+    pub fn get_row_count(&self) -> u32 {
+        self.parity_count + self.extra_row_count
+    }
+
+    /// Returns the size of the coordinator's Raft group, which survives as many failures as a stripe.
     pub fn get_voter_count(&self) -> u32 {
-        2 * self.parity_count + 1
+        2 * self.get_row_count() + 1
     }
 
     /// Returns the number of voters that stripe 0 is too small to supply.

@@ -6,7 +6,15 @@ use respare_types::{Layout, LayoutError, Rank, RankGroup};
 fn create_layout(options: [u32; 5]) -> Layout {
     let [rank_count, ranks_per_node, stripe_width, parity_count, spare_count] = options;
     let rank_groups = Default::default();
-    Layout { rank_count, ranks_per_node, rank_groups, stripe_width, parity_count, spare_count }
+    Layout {
+        rank_count,
+        ranks_per_node,
+        rank_groups,
+        stripe_width,
+        parity_count,
+        extra_row_count: 0,
+        spare_count,
+    }
 }
 
 fn generate_layout() -> impl Strategy<Value = Layout> {

@@ -26,14 +26,16 @@ pub(crate) fn get_layout(command: &JobCommand) -> Layout {
     let get_count = |name: &str, default| {
         command.options.get(name).and_then(|value| value.as_ref()?.parse().ok()).unwrap_or(default)
     };
-    Layout {
+    let layout = Layout {
         rank_count: get_count("--ranks", 1),
         ranks_per_node: get_count("--ranks-per-node", 1),
         rank_groups: Default::default(),
         stripe_width: get_count("--stripe-width", *Layout::AUTOMATIC_STRIPE_WIDTHS.end()),
-        parity_count: get_count("--parity", 2),
+        parity_count: get_count("--parity", Layout::DEFAULT_PARITY_COUNT),
+        extra_row_count: 0,
         spare_count: get_count("--spares", 2),
-    }
+    };
+    if command.options.contains_key("--parity") { layout } else { layout.with_default_extra_rows() }
 }
 
 fn describe_process(pid: u32) -> String {
@@ -82,7 +84,7 @@ impl Trial {
         let sampler =
             Sampler::start(job.get_directory().join("stdout"), job.get_output_directory().into());
         let layout = get_layout(command);
-        let parity_count = layout.parity_count as usize;
+        let parity_count = layout.get_row_count() as usize;
         let history =
             History { command: format!("{command:?}"), parity_count, ..History::default() };
         Ok(Self {

@@ -59,7 +59,7 @@ proptest! {
     #[test]
     fn an_accepted_layout_assigns_every_rank_once(counts in prop::array::uniform5(generate_count())) {
         let [rank_count, ranks_per_node, stripe_width, parity_count, spare_count] = counts;
-        let layout = Layout { rank_count, ranks_per_node, rank_groups: Default::default(), stripe_width, parity_count, spare_count };
+        let layout = Layout { rank_count, ranks_per_node, rank_groups: Default::default(), stripe_width, parity_count, extra_row_count: 0, spare_count };
         if layout.validate().is_ok() {
             let mut next_rank = 0;
             for workers in (0..layout.get_stripe_count()).map(|it| layout.get_stripe_workers(it)) {

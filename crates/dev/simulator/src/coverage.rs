@@ -99,6 +99,7 @@ pub enum Mark {
     LongTransferCompleted,
     MessageDelayedByPayload,
     SlowTransferNodeReplaced,
+    AllRowsNeededAtOnce,
     SaveAbandonedAtProgramEnd,
     /// An open bug; see journal/bugs/write-errors-of-site-fence-healthy-worker.md.
     HealthyWriterReplaced,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use respare_protocol::{Input, Request};
+use respare_types::Incarnation;
 use respare_types::ranks::{RankEvent, RankFailureKind};
 use respare_types::signal::JobSignal;
 use strum::EnumIter;
@@ -56,6 +57,9 @@ pub enum FaultKind {
     Outage(HostFault),
     #[strum(disabled)]
     PermanentOutage(HostFault),
+    /// As many members of a stripe as it has parity rows fail at once. Only `Focus::ExtraRows` has it.
+    #[strum(disabled)]
+    Burst,
     /// Only `Focus::LongTransfers` has it, where `SlowNode` would not always be the link.
     #[strum(disabled)]
     SlowLink,
@@ -268,6 +272,7 @@ impl Simulation<'_> {
                     .or(is_first.then(|| choose_value(&mut self.context.random, &kinds)));
                 is_first
             }
+            FaultKind::Burst => self.crash_stripe_members(incarnation),
             FaultKind::SlowLink => {
                 let state = self.checker.get_committed_state();
                 let has_shard = state.is_some_and(|state| state.find_slot(incarnation).is_some());
@@ -299,6 +304,25 @@ impl Simulation<'_> {
                 true
             }
         }
+    }
+
+    fn crash_stripe_members(&mut self, member: Incarnation) -> bool {
+        let state = self.checker.get_committed_state();
+        let Some(stripe) = state.and_then(|state| state.get_stripe_of(member)) else {
+            return false;
+        };
+        let (hosts, row_count) = (stripe.get_holders().map(get_host_index), stripe.get_row_count());
+        let mut crash_count = 0;
+        for host in self.context.random.choose_multiple(hosts, row_count) {
+            let is_powered = self.context.random.bool();
+            if self.hosts[host].agent.is_some() && self.crash_host(host, is_powered) {
+                crash_count += 1;
+            }
+        }
+        if crash_count == row_count && self.context.scenario.profile == Profile::WithinTolerance {
+            self.context.record_mark(Mark::AllRowsNeededAtOnce, get_host_index(member));
+        }
+        crash_count > 0
     }
 
     fn start_outage(&mut self, fault: HostFault, is_permanent: bool) -> bool {

@@ -105,6 +105,7 @@ fn create_scenario(worker_count: u32, ranks_per_node: u32) -> Scenario {
         rank_groups: Default::default(),
         stripe_width: 64,
         parity_count: 2,
+        extra_row_count: 0,
         spare_count: worker_count / 64,
     };
     let node_count = layout.get_member_count() + layout.spare_count;

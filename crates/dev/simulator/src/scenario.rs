@@ -66,6 +66,8 @@ pub enum Focus {
     LargeWrites,
     /// Transfers that last for up to 300 failure timeouts, over links of unequal rates.
     LongTransfers,
+    /// Stripes whose workers hold extra parity rows, under simultaneous losses, drains and take-overs.
+    ExtraRows,
 }
 
 #[derive(Clone, Debug)]
@@ -296,6 +298,19 @@ impl Scenario {
         self
     }
 
+    fn add_bursts(mut self, random: &mut Rng) -> Self {
+        match random.u32(..8) {
+            0 => return self.add_launches(random),
+            1 => self = self.exhaust_spares(random),
+            2 => self.fault_kinds.extend([FaultKind::Drain; 2]),
+            _ => {}
+        }
+        if matches!(self.profile, Profile::WithinTolerance | Profile::Unrestricted) {
+            self.fault_kinds.extend([FaultKind::Burst; 2]);
+        }
+        self
+    }
+
     fn apply_focus(mut self, focus: Focus, random: &mut Rng) -> Self {
         use FaultKind::{Crash, Partition, Pause, PowerLoss};
         use Mark::*;
@@ -323,6 +338,7 @@ impl Scenario {
             Focus::Outages => return self.add_host_faults(random),
             Focus::NoSpares => return self.exhaust_spares(random),
             Focus::LongTransfers => return self.limit_links(random),
+            Focus::ExtraRows => return self.add_bursts(random),
             Focus::Start | Focus::LargeStart | Focus::SecondGroup => {
                 vec![NodesPlaced, LearnerAdded, VoterPromoted, JobEstablished]
             }
@@ -391,7 +407,9 @@ impl Scenario {
 }
 
 fn generate_layout(random: &mut Rng, seed: u64, focus: Focus) -> Layout {
-    if seed.is_multiple_of(LARGEST_JOB_PERIOD) && focus != Focus::LongTransfers {
+    if seed.is_multiple_of(LARGEST_JOB_PERIOD)
+        && !matches!(focus, Focus::LongTransfers | Focus::ExtraRows)
+    {
         let (stripe_width, parity_count, spare_count) = (16, 2, 16);
         return Layout {
             rank_count: 896,
@@ -399,12 +417,14 @@ fn generate_layout(random: &mut Rng, seed: u64, focus: Focus) -> Layout {
             rank_groups: Default::default(),
             stripe_width,
             parity_count,
+            extra_row_count: 0,
             spare_count,
         };
     }
     let worker_count = match random.u32(..1000) {
         _ if focus == Focus::LargeStart => random.u32(17..=80),
         _ if matches!(focus, Focus::NoSpares | Focus::Neighbors) => random.u32(3..=12),
+        _ if focus == Focus::ExtraRows => random.u32(9..=24),
         _ if focus == Focus::LongTransfers => random.u32(4..=10),
         0 => random.u32(33..=128),
         1..=30 => random.u32(9..=32),
@@ -417,11 +437,17 @@ fn generate_layout(random: &mut Rng, seed: u64, focus: Focus) -> Layout {
         rank_groups: Default::default(),
         stripe_width: choose_value(random, &[1, 2, 3, 4, 4, 8, 64]).max(worker_count.div_ceil(8)),
         parity_count: choose_value(random, &[0, 1, 1, 1, 1, 2, 2, 2, 2, 3]),
+        extra_row_count: 0,
         spare_count: choose_value(random, &[0, 1, 1, 2, 2, 4]),
     };
     if focus == Focus::Neighbors {
         layout.stripe_width = worker_count.div_ceil(random.u32(2..=3));
         layout.spare_count += 1;
+    }
+    if focus == Focus::ExtraRows {
+        // As in a real job, stripe 0 has enough workers for all votes.
+        layout.stripe_width = worker_count.div_ceil(random.u32(1..=worker_count / 9));
+        (layout.parity_count, layout.extra_row_count) = (2, 2);
     }
     if focus == Focus::LongTransfers {
         layout.stripe_width = layout.stripe_width.max(4);

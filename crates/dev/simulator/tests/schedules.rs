@@ -167,6 +167,14 @@ fn transfers_of_hundreds_of_failure_timeouts_complete_and_do_not_delay_the_end()
 }
 
 #[test]
+fn a_stripe_with_extra_rows_survives_four_losses_and_hands_over() {
+    let summary = run_schedules(1..200, Focus::ExtraRows);
+    for mark in [Mark::AllRowsNeededAtOnce, Mark::NodeDrained, Mark::JobTakenOver] {
+        check_scenario(summary.clone(), mark);
+    }
+}
+
+#[test]
 fn a_faulty_host_is_replaced_and_an_outage_is_outlasted() {
     let summary = run_schedules(1..800, Focus::Outages);
     assert_eq!(summary.violations, []);

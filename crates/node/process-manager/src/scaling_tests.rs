@@ -22,6 +22,7 @@ pub(crate) fn create_layout(worker_count: u32) -> Layout {
         rank_groups: Default::default(),
         stripe_width: 64,
         parity_count: 2,
+        extra_row_count: 0,
         spare_count: 0,
     }
 }

@@ -48,9 +48,10 @@ pub struct LayoutOptions {
     /// failure domain in different stripes.
     #[arg(long, value_name = "K", default_value = "auto", value_parser = parse_count_or_auto)]
     pub stripe_width: Setting<u32>,
-    /// The parity nodes per stripe: the failures that a stripe survives at once.
-    #[arg(long, value_name = "M", default_value_t = 2)]
-    pub parity: u32,
+    /// The parity nodes per stripe: the failures that a stripe survives at once [default: 2, and a
+    /// stripe of 32 or more workers survives 4, with two more parity rows on its workers].
+    #[arg(long, value_name = "M")]
+    pub parity: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum, Serialize, Deserialize)]
@@ -206,14 +207,20 @@ impl LayoutOptions {
 
     /// With `--stripe-width auto`, returns the layout with the widest stripes.
     pub fn to_layout(self, spare_count: u32) -> Layout {
-        Layout {
+        self.add_extra_rows(Layout {
             rank_count: self.ranks,
             ranks_per_node: self.ranks_per_node.min(self.ranks.max(1)),
             rank_groups: Default::default(),
             stripe_width: self.stripe_width.unwrap_or(*Layout::AUTOMATIC_STRIPE_WIDTHS.end()),
-            parity_count: self.parity,
+            parity_count: self.parity.unwrap_or(Layout::DEFAULT_PARITY_COUNT),
+            extra_row_count: 0,
             spare_count,
-        }
+        })
+    }
+
+    /// Returns `layout` with the extra rows that these options give its stripes.
+    pub fn add_extra_rows(self, layout: Layout) -> Layout {
+        if self.parity.is_some() { layout } else { layout.with_default_extra_rows() }
     }
 }
 
@@ -228,7 +235,8 @@ impl JobOptions {
         // `check_options` reports an invalid command.
         match parse_applications(&self.command, layout.rank_count) {
             Ok(applications) if !self.multi_prog => {
-                layout.with_rank_groups(&list_rank_groups(&applications, layout.ranks_per_node))
+                let groups = list_rank_groups(&applications, layout.ranks_per_node);
+                self.layout.add_extra_rows(layout.with_rank_groups(&groups))
             }
             _ => layout,
         }

@@ -198,7 +198,8 @@ pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
         layout.parity_count,
         format_percentage(job.unrecoverable_probability),
     );
-    let layouts = COMPARED_STRIPE_WIDTHS.map(|stripe_width| Layout { stripe_width, ..layout });
+    let layouts = COMPARED_STRIPE_WIDTHS
+        .map(|stripe_width| arguments.layout.add_extra_rows(Layout { stripe_width, ..layout }));
     let layouts = layouts.into_iter().filter(|layout| layout.validate().is_ok());
     let mut other_stripe_widths: Vec<_> =
         layouts.map(|layout| estimate_job(Scenario { layout, ..scenario })).collect();
@@ -249,8 +250,12 @@ fn format_plan(plan: &Plan, arguments: &PlanArguments) -> String {
         (
             "Layout",
             format!(
-                "{} workers in {} stripes of up to {}, and {} parity nodes",
-                job.worker_count, job.stripe_count, job.stripe_width, job.parity_node_count
+                "{} workers in {} stripes of up to {}, and {} parity nodes; a stripe survives {} failures",
+                job.worker_count,
+                job.stripe_count,
+                job.stripe_width,
+                job.parity_node_count,
+                job.parity_count + job.extra_row_count
             ),
         ),
         (
@@ -312,6 +317,13 @@ fn format_plan(plan: &Plan, arguments: &PlanArguments) -> String {
                 arguments.multiple_failure_size,
             ),
         ),
+        (
+            "The same with bursts",
+            format!(
+                "{:.1e} per run, if 2.8% of the failures take 3 to 14 nodes of a cluster, as in a public trace",
+                job.burst_loss_probability
+            ),
+        ),
         ("Correlated failures", correlated_loss),
         (
             "With disk checkpoints",
@@ -354,15 +366,19 @@ fn describe_reliable_layout(estimate: Option<Estimate>) -> String {
     let Some(job) = estimate else {
         return format!("none has a loss chance of at most {RELIABLE_LOSS_PROBABILITY:.0e}");
     };
+    let parity_option = match job.extra_row_count {
+        0 => format!(" --parity {}", job.parity_count),
+        _ => String::new(),
+    };
     format!(
-        "--stripe-width {} --parity {} --spares {}: {} nodes, {} per node-hour, loss chance {:.1e}, \
-         survives {} neighbors",
+        "--stripe-width {}{parity_option} --spares {}: {} nodes, {} per node-hour, loss chance {:.1e}, \
+         {:.1e} with bursts, survives {} neighbors",
         job.stripe_width,
-        job.parity_count,
         job.spare_count,
         job.node_count,
         format_percentage(job.goodput_per_node_hour),
         job.unrecoverable_probability,
+        job.burst_loss_probability,
         job.tolerated_neighbor_count,
     )
 }
@@ -376,6 +392,7 @@ fn format_comparison(estimates: &[Estimate]) -> String {
         "Goodput",
         "Per node-hour",
         "Loss chance",
+        "With bursts",
         "Neighbors survived",
     ];
     let rows = estimates.iter().map(|estimate| {
@@ -387,6 +404,7 @@ fn format_comparison(estimates: &[Estimate]) -> String {
             format_percentage(estimate.goodput),
             format_percentage(estimate.goodput_per_node_hour),
             format!("{:.1e}", estimate.unrecoverable_probability),
+            format!("{:.1e}", estimate.burst_loss_probability),
             estimate.tolerated_neighbor_count.to_string(),
         ]
     });

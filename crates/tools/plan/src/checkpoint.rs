@@ -19,7 +19,7 @@ pub(crate) struct Times {
 impl Scenario {
     pub(crate) fn estimate_checkpoint(&self, mode: CheckpointMode) -> Times {
         let k = self.layout.get_stripe_workers(0).len() as f64;
-        let m = f64::from(self.layout.parity_count);
+        let m = f64::from(self.layout.get_row_count());
         let (sent_fraction, packing_seconds) = match self.is_packed(mode) {
             true => {
                 (self.packed_fraction, self.get_gigabytes_per_cpu() * rates::SECONDS_PER_PACKED_GB)

@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod bursts;
 mod checkpoint;
 mod failure_count;
 mod loss;
@@ -74,6 +75,8 @@ pub struct Estimate {
     pub stripe_count: u32,
     /// Per stripe.
     pub parity_count: u32,
+    /// Per stripe, those that the workers have the memory for.
+    pub extra_row_count: u32,
     pub parity_node_count: u32,
     pub spare_count: u32,
     /// Workers, parity nodes and spares.
@@ -98,6 +101,8 @@ pub struct Estimate {
     pub expected_node_hours: f64,
     /// Per run.
     pub unrecoverable_probability: f64,
+    /// The same for bursts like those of a public trace. Neither goodput includes it.
+    pub burst_loss_probability: f64,
     /// The most neighboring nodes whose common failure the job survives.
     pub tolerated_neighbor_count: u32,
     /// The whole failure domains whose common failure the job survives.
@@ -175,11 +180,12 @@ impl Scenario {
         let Layout { stripe_width, parity_count, .. } = self.layout;
         let layouts = [stripe_width, WIDE_STRIPE_WIDTH].into_iter().flat_map(|stripe_width| {
             let parity_counts = parity_count.max(1)..=parity_count + 2;
-            parity_counts.map(move |parity_count| Layout {
-                stripe_width,
-                parity_count,
-                ..self.layout
-            })
+            let layout = Layout { stripe_width, extra_row_count: 0, ..self.layout };
+            let default =
+                (self.layout.extra_row_count > 0).then(|| layout.with_default_extra_rows());
+            default
+                .into_iter()
+                .chain(parity_counts.map(move |parity_count| Layout { parity_count, ..layout }))
         });
         let estimates = layouts.filter(|layout| layout.validate().is_ok()).filter_map(|layout| {
             let scenario = Self { layout, ..*self };
@@ -197,16 +203,28 @@ impl Scenario {
             .min_by(|left, right| left.expected_node_hours.total_cmp(&right.expected_node_hours))
     }
 
-    /// Returns whether a worker in blocking mode has the memory for its pieces of all parity rows, of
-    /// the saved and the new epoch.
-    fn can_hold_parity(&self) -> bool {
+    /// Returns the memory of a worker with its pieces of `row_count` rows, of the saved and the new epoch.
+    fn get_bytes_with_pieces(&self, mode: CheckpointMode, row_count: u32) -> f64 {
         let min_width = self.layout.get_worker_count() / self.layout.get_stripe_count();
-        let slice_count = (min_width / self.layout.parity_count.max(1)).saturating_sub(1);
-        let piece_bytes = self.get_stored_bytes(CheckpointMode::Blocking) / f64::from(slice_count);
-        self.has_memory_for(self.get_worker_bytes(CheckpointMode::Blocking) + 2.0 * piece_bytes)
+        let piece_bytes = min_width.checked_div(row_count).map_or(0.0, |codeword_count| {
+            self.get_stored_bytes(mode) / f64::from(codeword_count.saturating_sub(1))
+        });
+        self.get_worker_bytes(mode) + 2.0 * piece_bytes
+    }
+
+    /// Returns whether a worker in blocking mode has the memory for all parity rows.
+    fn can_hold_parity(&self) -> bool {
+        let row_count = self.layout.get_row_count().max(1);
+        self.has_memory_for(self.get_bytes_with_pieces(CheckpointMode::Blocking, row_count))
     }
 
     pub fn estimate_job(&self, mode: CheckpointMode) -> Estimate {
+        let extra_row_count = self.layout.extra_row_count;
+        let worker_bytes = self.get_bytes_with_pieces(mode, extra_row_count);
+        if extra_row_count > 0 && !self.has_memory_for(worker_bytes) {
+            let layout = Layout { extra_row_count: extra_row_count - 1, ..self.layout };
+            return Self { layout, ..*self }.estimate_job(mode);
+        }
         let (layout, stored_bytes) = (self.layout, self.get_stored_bytes(mode));
         let checkpoint::Times { stall_seconds, save_seconds, cost_seconds } =
             self.estimate_checkpoint(mode);
@@ -249,17 +267,21 @@ impl Scenario {
         let goodput = goodput / risk.time_factor;
         let node_count = member_count + layout.spare_count;
         let stripe_count = layout.get_stripe_count();
+        let expected_failure_count = node_failure_rate * f64::from(member_count) * wall_seconds;
+        let fatal_burst_count =
+            expected_failure_count * bursts::compute_fatal_burst_fraction(layout);
         Estimate {
             stripe_width: layout.get_stripe_workers(0).len() as u32,
             worker_count,
             stripe_count,
             parity_count: layout.parity_count,
+            extra_row_count,
             parity_node_count: member_count - worker_count,
             spare_count: layout.spare_count,
             node_count,
-            expected_failure_count: node_failure_rate * f64::from(member_count) * wall_seconds,
+            expected_failure_count,
             mode,
-            worker_memory_bytes: self.get_worker_bytes(mode) as u64,
+            worker_memory_bytes: worker_bytes as u64,
             parity_memory_bytes: stored_bytes as u64 * 2,
             stall_seconds,
             save_seconds,
@@ -273,8 +295,10 @@ impl Scenario {
             goodput_per_node_hour: goodput * f64::from(worker_count) / f64::from(node_count),
             expected_node_hours: f64::from(node_count) * self.run_length / goodput / 3600.0,
             unrecoverable_probability: risk.loss_probability,
-            tolerated_neighbor_count: layout.parity_count * stripe_count,
-            tolerated_domain_count: layout.parity_count / self.domain_size.div_ceil(stripe_count),
+            burst_loss_probability: -(-fatal_burst_count).exp_m1(),
+            tolerated_neighbor_count: layout.get_row_count() * stripe_count,
+            tolerated_domain_count: layout.get_row_count()
+                / self.domain_size.div_ceil(stripe_count),
         }
     }
 

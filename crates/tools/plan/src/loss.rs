@@ -1,4 +1,5 @@
-//! The probability that a stripe loses more than m nodes, and the time that restarts then cost.
+//! The probability that a stripe loses more nodes than it has parity rows, m, and the time that restarts
+//! then cost.
 //!
 //! A spare takes the place of each failed node. Once none is left, the parity nodes do, and the
 //! workers hold the parity. After those the job is lost, unless it can wait for requested nodes; it
@@ -55,7 +56,7 @@ impl FailureModel {
     fn get_move_time(&self) -> Option<f64> {
         let Self { layout, .. } = self;
         let min_width = layout.get_worker_count() / layout.get_stripe_count();
-        let is_large = min_width >= 2 * layout.parity_count
+        let is_large = min_width >= 2 * layout.get_row_count()
             && layout.get_stripe_workers(0).len() >= layout.get_voter_count() as usize;
         self.parity_move_time.filter(|_| is_large && layout.parity_count > 0)
     }
@@ -77,8 +78,9 @@ impl FailureModel {
     /// failures of `window` seconds.
     fn compute_overlap_rate(&self, window: f64) -> f64 {
         let Layout { spare_count, parity_count, .. } = self.layout;
-        let compute_rate =
-            |time| get_final_rate(&self.compute_hazards(0, parity_count, time), time);
+        let compute_rate = |time| {
+            get_final_rate(&self.compute_hazards(0, self.layout.get_row_count(), time), time)
+        };
         match self.get_move_time() {
             None if spare_count == 0 || parity_count == 0 => 0.0,
             None => compute_rate(self.repair_time),
@@ -100,7 +102,7 @@ impl FailureModel {
             _ if parity_count == 0 => (0, 0),
             (None, _) => (spare_count, parity_count),
             (Some(_), None) => (self.count_extra_nodes(), 0),
-            (Some(_), Some(_)) => (self.count_extra_nodes(), parity_count),
+            (Some(_), Some(_)) => (self.count_extra_nodes(), self.layout.get_row_count()),
         };
         let hazards = self.compute_hazards(replacement_count, vacancy_count, window);
         let constant_rate = self.get_fatal_failure_rate() + self.compute_overlap_rate(window);
@@ -135,7 +137,7 @@ impl FailureModel {
     fn is_multiple_failure_fatal(&self) -> bool {
         let Self { layout, .. } = self;
         self.get_multiple_failure_size().div_ceil(layout.get_stripe_count().into())
-            > layout.parity_count.into()
+            > layout.get_row_count().into()
     }
 
     /// Returns the rate of the failures that end the job by themselves. No stream includes them.
@@ -157,7 +159,7 @@ impl FailureModel {
 
     /// Returns the failures of one stripe that gets no spare.
     fn list_stripe_streams(&self) -> [FailureStream; 3] {
-        let (stripe_count, m) = (self.layout.get_stripe_count(), self.layout.parity_count);
+        let (stripe_count, m) = (self.layout.get_stripe_count(), self.layout.get_row_count());
         let member_count = self.get_member_count() / f64::from(stripe_count);
         // The stripe shrinks with each failure, and the geometric mean keeps the product of the rates.
         let logarithms = (0..=m).map(|lost_count| (member_count - f64::from(lost_count)).ln());

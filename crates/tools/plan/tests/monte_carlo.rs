@@ -118,7 +118,7 @@ impl Cluster<'_> {
             stripe.missing_row_count + stripe.missing_worker_count + repair_count as u32
         };
         let mut lost_counts = self.stripes.iter().enumerate().map(count_lost_shards);
-        lost_counts.any(|count| count > self.model.layout.parity_count)
+        lost_counts.any(|count| count > self.model.layout.get_row_count())
             || self.awaited_stripes.len() > self.arrival_times.len()
     }
 }
@@ -170,6 +170,7 @@ fn create_model(spare_count: u32, replacement_time: Option<f64>, fraction: f64) 
             rank_groups: Default::default(),
             stripe_width: 64,
             parity_count: 2,
+            extra_row_count: 0,
             spare_count,
         },
         node_failure_rate: 1.0 / (128.0 * 3.0 * HOUR),
@@ -276,4 +277,13 @@ fn narrow_stripes_with_one_parity_node() {
     let model = create_model(1, Some(HOUR), 0.05);
     let layout = Layout { stripe_width: 8, parity_count: 1, ..model.layout };
     check_model(FailureModel { layout, ..model }, 1.2);
+}
+
+#[test]
+fn extra_rows_outlast_more_missing_workers_and_larger_failures() {
+    for (replacement_time, size) in [(Some(8.0 * HOUR), 2), (Some(HOUR), 10)] {
+        let model = create_model(0, replacement_time, 0.05);
+        let layout = Layout { extra_row_count: 2, ..model.layout };
+        check_model(FailureModel { layout, multiple_failure_size: size, ..model }, 1.6);
+    }
 }

@@ -16,6 +16,7 @@ fn create_scenario(restart_bytes: f64, writer_count: u32, history_bytes: f64) ->
         rank_groups: Default::default(),
         stripe_width: 64,
         parity_count: 2,
+        extra_row_count: 0,
         spare_count: 8,
     };
     let (restart_period, client_rate) = (3.0 * HOUR, 2.0 * GB);

@@ -66,6 +66,7 @@ mod tests {
             rank_groups: Default::default(),
             stripe_width: 64,
             parity_count: 2,
+            extra_row_count: 0,
             spare_count: 2,
         };
         let choose = |node_count, tasks_per_node, max_ranks_per_node| {

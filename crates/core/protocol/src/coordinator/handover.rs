@@ -119,7 +119,10 @@ impl Coordinator {
             && state.outage.is_none()
             && !state.stop_requested
             && !state.has_signal_number(SIGTERM)
-            && state.stripes.iter().all(|stripe| !stripe.is_degraded && stripe.pieces.is_none());
+            && state
+                .stripes
+                .iter()
+                .all(|stripe| !stripe.is_degraded && !stripe.has_node_row_on_workers());
         if !is_idle {
             return None;
         }

@@ -116,7 +116,7 @@ impl Coordinator {
                         && slot.intact_since.is_some_and(|index| index <= received.applied_index)
                 })
             })?;
-            if stripe.count_lost_shards(|_| false) < state.config.layout.parity_count as usize {
+            if stripe.count_tolerated_losses(|_| false) > 0 {
                 return Some(Entry::LoseShard { stripe: stripe_index, shard_index });
             }
             let cause = "a saved shard failed its checksum or was lost with a rank";

@@ -46,6 +46,7 @@ fn create_config() -> NodeConfig {
         rank_groups: Default::default(),
         stripe_width: 3,
         parity_count: 2,
+        extra_row_count: 0,
         spare_count: 0,
     };
     NodeConfig {

@@ -279,7 +279,7 @@ impl JobState {
         let stripe = &self.stripes[stripe_index as usize];
         let slot = &stripe.slots[shard_index as usize];
         let Some(holder) = slot.holder.filter(|_| slot.intact_since.is_some()) else { return };
-        if stripe.count_lost_shards(|_| false) >= self.config.layout.parity_count as usize {
+        if stripe.count_tolerated_losses(|_| false) == 0 {
             return;
         }
         let node = self.members[&holder].node;

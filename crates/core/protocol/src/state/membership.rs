@@ -59,10 +59,14 @@ impl JobState {
             let intact_since = Some(self.index);
             let create_slot =
                 |&holder| Slot { holder: Some(holder), intact_since, lost_node: None };
+            let extra_row_count = self.config.layout.extra_row_count;
+            let extra_slot = Slot { holder: None, intact_since: None, lost_node: None };
+            let extra_slots = std::iter::repeat_n(extra_slot, extra_row_count as usize);
             self.stripes.push(Stripe {
                 first_worker_index: workers.start,
                 worker_count: workers.len() as u32,
-                slots: holders.iter().map(create_slot).collect(),
+                slots: holders.iter().map(create_slot).chain(extra_slots).collect(),
+                extra_row_count,
                 digest: 0,
                 pieces: None,
                 open_pieces: None,
@@ -369,7 +373,7 @@ impl JobState {
         let stripe = stripe_index as u32;
         self.announce_missing_parity(stripe_index, events);
         let missing_count = self.stripes[stripe_index].count_missing_rows() as u32;
-        let parity_count = self.config.layout.parity_count - missing_count;
+        let parity_count = self.config.layout.get_row_count() - missing_count;
         let warning = self.describe_neighbors(stripe_index);
         events.extend(warning.map(|reason| Event::ProtectionReduced { stripe, reason }));
         let domain_sizes = self.count_domain_members(stripe_index);

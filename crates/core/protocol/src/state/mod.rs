@@ -375,7 +375,10 @@ impl JobState {
         let has_moved = |voter: Peer| self.members[&voter.incarnation].stripe > Some(0);
         let has_voters =
             self.get_voter_peers().count() >= voter_count && !self.get_voter_peers().any(has_moved);
-        self.stripes[stripe].count_lost_shards(|_| false) == 0 && (stripe != 0 || has_voters)
+        // The extra rows depend on the memory, and not on a repair.
+        let absent_count = self.stripes[stripe].count_absent_extra_rows();
+        self.stripes[stripe].count_lost_shards(|_| false) == absent_count
+            && (stripe != 0 || has_voters)
     }
 
     /// Returns whether `stripe` can be decoded without the nodes for which `is_lost` holds.
@@ -384,8 +387,7 @@ impl JobState {
         stripe: &Stripe,
         is_lost: impl Fn(Incarnation) -> bool,
     ) -> bool {
-        !self.is_established()
-            || stripe.count_lost_shards(is_lost) <= self.config.layout.parity_count as usize
+        !self.is_established() || stripe.count_lost_shards(is_lost) <= stripe.get_row_count()
     }
 
     /// Returns whether a majority of the voters is neither fenced nor one for which `is_lost` holds.
@@ -427,7 +429,9 @@ impl JobState {
             members.filter(|member| is_lost(member.peer.incarnation)).map(|member| member.node),
         );
         let saved = self.saved.map(|saved| (saved.epoch, saved.step));
-        Outcome::describe_loss(stripe, &nodes, self.config.layout.parity_count, cause, saved)
+        let absent_count = self.stripes.get(stripe).map_or(0, Stripe::count_absent_extra_rows);
+        let row_count = self.config.layout.get_row_count() - absent_count as u32;
+        Outcome::describe_loss(stripe, &nodes, row_count, cause, saved)
     }
 
     fn allocate_transfer(&mut self) -> TransferId {

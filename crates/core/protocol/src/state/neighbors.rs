@@ -71,10 +71,10 @@ impl<'a> StripeHosts<'a> {
         if let Some(added) = added.map(|node| self.state.get_host_position(node)) {
             positions.insert(positions.partition_point(|&position| position < added), added);
         }
-        let parity_count = self.state.config.layout.parity_count as usize;
+        let row_count = self.state.config.layout.get_row_count() as usize;
         let neighbor_count = self.state.count_tolerated_neighbors();
-        let is_fatal = |group: &&[usize]| group[parity_count] - group[0] < neighbor_count;
-        positions.windows(parity_count + 1).filter(is_fatal).count()
+        let is_fatal = |group: &&[usize]| group[row_count] - group[0] < neighbor_count;
+        positions.windows(row_count + 1).filter(is_fatal).count()
     }
 }
 
@@ -85,7 +85,7 @@ impl JobState {
     }
 
     fn count_tolerated_neighbors(&self) -> usize {
-        self.stripes.len() * self.config.layout.parity_count as usize
+        self.stripes.len() * self.config.layout.get_row_count() as usize
     }
 
     pub(super) fn record_initial_groups(&mut self) {
@@ -139,7 +139,7 @@ impl JobState {
             format!(
                 "more than {} of its members are among {} neighboring hosts, until one of them can \
                  be drained to a spare elsewhere",
-                self.config.layout.parity_count,
+                self.config.layout.get_row_count(),
                 self.count_tolerated_neighbors()
             )
         })

@@ -48,8 +48,7 @@ impl JobState {
         let workers = stripe.get_worker_slots().iter();
         let lost_count = workers.filter(|slot| slot.holder.is_none_or(&is_lost)).count();
         let mut parity_count = 0;
-        let mut dispensable_count = (self.config.layout.parity_count as usize)
-            .saturating_sub(stripe.count_lost_shards(&is_lost));
+        let mut dispensable_count = stripe.count_tolerated_losses(&is_lost);
         for (_, slot) in self.get_parity_nodes(stripe).filter(|&(node, _)| !is_lost(node)) {
             parity_count += 1;
             dispensable_count += usize::from(slot.intact_since.is_none());

@@ -15,6 +15,8 @@ pub struct Stripe {
     /// By shard index: the workers, then the parity rows. A parity node that takes over a worker
     /// holds both slots until the rebuild is verified.
     pub slots: Vec<Slot>,
+    /// The last slots, which never get a holder: `Layout::extra_row_count`.
+    pub extra_row_count: u32,
     /// The digest of the workers' manifests in the saved epoch.
     pub digest: u64,
     /// The parity rows that the workers hold of the saved epoch.
@@ -94,6 +96,15 @@ impl Stripe {
         self.select_shards(|slot| slot.intact_since.is_none() || slot.holder.is_some_and(&is_lost))
             .filter(|&index| !self.is_row_on_workers(index))
             .count()
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.slots.len() - self.worker_count as usize
+    }
+
+    /// Counts the shards that the stripe can lose beyond those of `count_lost_shards`.
+    pub fn count_tolerated_losses(&self, is_lost: impl Fn(Incarnation) -> bool) -> usize {
+        self.get_row_count().saturating_sub(self.count_lost_shards(is_lost))
     }
 
     /// Removes `holder`, which is `node`, from its slots.

@@ -70,6 +70,7 @@ mod combinations;
 mod connections;
 mod corruption;
 mod endings;
+mod extra_rows;
 mod images;
 mod ocean;
 mod pauses;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use respare_protocol::state::Phase;
+use respare_protocol::state::{EpochPurpose, Phase};
 use respare_protocol::{CheckpointInterval, JobState};
 use respare_types::event::{Event, OutageCause, Role};
 
@@ -326,6 +326,8 @@ fn check_protection(state: &JobState) {
     let Some(saved) = state.saved else { return };
     for stripe in &state.stripes {
         let vacant_count = stripe.slots.iter().filter(|slot| slot.holder.is_none()).count();
+        let is_handover = state.open.is_some_and(|open| open.purpose == EpochPurpose::Handover);
+        let vacant_count = vacant_count - stripe.get_extra_rows().len() * usize::from(is_handover);
         assert!(
             stripe.open_pieces.as_ref().map_or(0, |layout| layout.rows.len()) == vacant_count
                 || 2 * vacant_count > stripe.worker_count as usize

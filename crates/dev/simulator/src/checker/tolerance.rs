@@ -58,6 +58,17 @@ fn get_positions(state: &JobState, stripe: usize) -> impl Iterator<Item = Option
     state.stripes[stripe].slots.iter().map(|slot| slot.holder).chain(extra_voters)
 }
 
+/// Counts the extra rows that a stripe has both in the saved epoch and in one that can be saved next.
+fn count_extra_rows(state: &JobState, stripe: usize) -> usize {
+    let stripe = &state.stripes[stripe];
+    let is_encoding = state.open.is_some_and(|open| open.cut.is_some());
+    let is_held = |row: &u32| {
+        let is_planned = stripe.open_pieces.as_ref().is_some_and(|it| it.rows.contains(row));
+        stripe.is_row_on_workers(*row) && (is_planned || !is_encoding)
+    };
+    stripe.get_extra_rows().filter(is_held).count()
+}
+
 impl Tolerance {
     /// Returns whether a fault can have made `incarnation` look failed.
     pub fn was_impaired(&self, incarnation: Incarnation) -> bool {
@@ -106,7 +117,10 @@ impl Tolerance {
         {
             let pairs =
                 get_positions(previous.unwrap_or(state), index).zip(get_positions(state, index));
-            for (position, (old_holder, holder)) in pairs.enumerate() {
+            let pairs = pairs
+                .enumerate()
+                .filter(|(position, _)| !stripe.get_extra_rows().contains(&(*position as u32)));
+            for (position, (old_holder, holder)) in pairs {
                 // A row on the workers is intact. Only its node's vote can be lost.
                 let has_left = old_holder.is_some_and(|old| {
                     state.members.get(&old).is_none_or(|member| member.stripe != Some(index as u32))
@@ -240,7 +254,8 @@ impl Tolerance {
                 matches!(impairment, Impairment::Link(first, second) if healthy_hosts.contains(first) || healthy_hosts.contains(second))
             };
             fault_count += active.iter().filter(touches_stripe).count();
-            fault_count > 0 && fault_count + unrestored_count > state.config.layout.parity_count as usize
+            let row_count = state.config.layout.parity_count as usize + count_extra_rows(state, stripe);
+            fault_count > 0 && fault_count + unrestored_count > row_count
         })
     }
 }

@@ -97,6 +97,7 @@ impl Cluster {
                 rank_groups: Default::default(),
                 stripe_width: 16,
                 parity_count: 1,
+                extra_row_count: 0,
                 spare_count: 0,
             },
             job: JobId(1),

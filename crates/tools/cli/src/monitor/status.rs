@@ -114,8 +114,7 @@ impl Status {
         let stripes = state.stripes.iter().enumerate().map(|(index, stripe)| StripeStatus {
             stripe: index,
             worker_count: stripe.worker_count,
-            tolerated_failure_count: (layout.parity_count as usize)
-                .saturating_sub(stripe.count_lost_shards(is_unreachable)),
+            tolerated_failure_count: stripe.count_tolerated_losses(is_unreachable),
             is_rebuilding: stripe.repair.is_some(),
         });
         let nodes = state.members.iter().map(|(&incarnation, member)| NodeStatus {

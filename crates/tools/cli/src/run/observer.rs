@@ -408,6 +408,12 @@ impl<'a> JobObserver<'a> {
             true => "no member of the job answers",
             false => "every node of the job has died",
         };
-        Outcome::describe_loss(0, &nodes, self.options.layout.parity, cause, self.cluster.saved)
+        Outcome::describe_loss(
+            0,
+            &nodes,
+            self.options.get_layout().get_row_count(),
+            cause,
+            self.cluster.saved,
+        )
     }
 }
