@@ -320,11 +320,11 @@ impl<'a> ChangeWriter<'a> {
                 if (history.is_replaced || old_file.len() == 0)
                     && content.get_length() == old_file.len() =>
             {
-                starts_with_content(&path, content).context("read", &path)
+                starts_with_content(self.directory, &path, content).context("read", &path)
             }
             // It changes only the attributes.
             ChangeKind::Patch { content, previous_length, length, .. } => {
-                Ok(content.extents.is_empty() && previous_length == length)
+                Ok(content.get_length() == 0 && previous_length == length)
             }
             _ => Ok(false),
         }

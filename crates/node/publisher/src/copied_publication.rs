@@ -3,6 +3,7 @@
 
 use std::fs::Metadata;
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::UNIX_EPOCH;
 
@@ -13,7 +14,7 @@ use crate::error::{IoContext, IoTolerance, Result};
 use crate::hidden_inputs::{get_change_time, get_modification_time};
 use crate::journal::Journal;
 use crate::order::FileTime;
-use crate::record::{Change, ChangeKind, Extent};
+use crate::record::{Change, ChangeKind};
 use crate::revision::Revision;
 use crate::sealed_content::read_verified;
 
@@ -94,7 +95,7 @@ pub(crate) fn is_extended_by_change(
     }
     let path = &directory.get_published_path(&change.name);
     let (reader, mut is_equal) = (open_for_reading(path).context("open", path)?, true);
-    let is_overlapping = |extent: &Extent| extent.offset < length;
+    let is_overlapping = |range: &Range<u64>| range.start < length;
     read_verified(directory, path, content, is_overlapping, |offset, bytes| {
         let mut actual = vec![0; (length - offset).min(bytes.len() as u64) as usize];
         reader.read_exact_at(&mut actual, offset).context("read", path)?;

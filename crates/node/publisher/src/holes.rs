@@ -78,15 +78,16 @@ impl ChangeWriter<'_> {
             return Ok(Vec::new());
         }
         let (mut ranges, mut position) = (Vec::<Range<u64>>::new(), 0);
-        for extent in &content.extents {
-            let holes = list_holes(&sealed, position..position + extent.length);
+        for block in content.iterate_ranges() {
+            let end_position = position + (block.end - block.start);
+            let holes = list_holes(&sealed, position..end_position);
             for hole in holes.context("read", &sealed_path)? {
-                let start = extent.offset + hole.start;
+                let start = block.start + hole.start;
                 let start =
                     ranges.pop_if(|last| last.end == start).map_or(start, |last| last.start);
-                ranges.push(start..extent.offset + hole.end);
+                ranges.push(start..block.start + hole.end);
             }
-            position += extent.length;
+            position = end_position;
         }
         Ok(ranges)
     }

@@ -127,7 +127,7 @@ fn is_pure_append(Change { name, kind, history, .. }: &Change, journal: &Journal
     // The first extent starts with the old bytes of its block, so the extents do not show that those are kept.
     matches!(kind, ChangeKind::Patch { content, previous_length, length, .. }
         if length >= previous_length
-            && content.extents.iter().all(|it| it.offset + it.length > *previous_length)
+            && content.iterate_ranges().all(|range| range.end > *previous_length)
             && (history.is_appended || length > previous_length && is_log()))
 }
 

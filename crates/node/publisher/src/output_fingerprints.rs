@@ -58,8 +58,8 @@ impl Fingerprint {
 
     fn from_change(kind: &ChangeKind) -> Self {
         match kind {
-            ChangeKind::Replace { content, .. } => {
-                Self::from_checksums(content.extents.iter().map(|extent| extent.checksum))
+            ChangeKind::Replace { content, .. } if let Some(extents) = content.get_extents() => {
+                Self::from_checksums(extents.iter().map(|extent| extent.checksum))
             }
             ChangeKind::MakeSymbolicLink { target } => Self::Link(compute_checksum(target)),
             _ => Revision::from_change(kind).map_or(Self::Unknown, Self::Patched),

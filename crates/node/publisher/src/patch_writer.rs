@@ -2,6 +2,7 @@
 
 use std::fs::Metadata;
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::Instant;
 
@@ -16,7 +17,7 @@ use crate::name::OutputName;
 use crate::nfs;
 use crate::other_writers::report_conflict;
 use crate::publisher::reach_fault_point;
-use crate::record::{Change, Content, Extent};
+use crate::record::{Change, Content};
 use crate::revision::Revision;
 use crate::sealed_content::read_verified;
 
@@ -54,7 +55,7 @@ impl ChangeWriter<'_> {
         let attributes = Attributes::from_metadata(&handle.metadata().context("inspect", path)?);
         self.lock.write_in_place(name, self.durability.is_remote(), || {
             let file = open(true)?;
-            let is_lost = |extent: &Extent| lost_offsets.contains(&extent.offset);
+            let is_lost = |range: &Range<u64>| lost_offsets.contains(&range.start);
             read_verified(self.directory, path, content, is_lost, |offset, bytes| {
                 file.write_all_at(bytes, offset).context("write", path)
             })?;
@@ -120,7 +121,7 @@ impl ChangeWriter<'_> {
                 initial_length <= previous_length || is_repeated && is_extended;
             let holes = self.list_content_holes(content)?;
             // Appended records precede the header that counts them.
-            let is_appended = |extent: &Extent| extent.offset + extent.length > previous_length;
+            let is_appended = |range: &Range<u64>| range.end > previous_length;
             read_verified(self.directory, path, content, is_appended, |offset, bytes| {
                 self.lock.check_held(&mut last_check_time)?;
                 reach_fault_point()?;
@@ -137,20 +138,34 @@ impl ChangeWriter<'_> {
                 Ok(())
             })?;
             // A change of only the attributes discards no bytes of another writer.
-            let is_old = |extent: &Extent| extent.offset < previous_length;
+            let is_old = |range: &Range<u64>| range.start < previous_length;
             if !is_sole_writer
-                && (is_truncated || length != previous_length || content.extents.iter().any(is_old))
+                && (is_truncated
+                    || length != previous_length
+                    || content.iterate_ranges().any(|it| is_old(&it)))
             {
                 link.as_deref().map_or(Ok(()), remove_file_if_present)?;
                 let length = find_metadata(path)?.map_or(0, |metadata| metadata.len());
                 return self.reject_change(report_growth(path, previous_length, length));
             }
             let file = appender.into_file()?;
+            // No seal has compared such content. After an earlier attempt, only the page cache may be equal.
+            let is_compared = content.get_extents().is_none() && !is_repeated;
+            let old_file = is_compared.then(|| reopen_handle(&handle, false)).transpose();
+            let (old_file, mut old_bytes) = (old_file.context("read", path)?, Vec::new());
             read_verified(self.directory, path, content, is_old, |offset, bytes| {
                 self.lock.check_held(&mut last_check_time)?;
                 reach_fault_point()?;
                 let old_count = (previous_length - offset).min(bytes.len() as u64);
-                file.write_all_at(&bytes[..old_count as usize], offset).context("write", path)
+                let bytes = &bytes[..old_count as usize];
+                if let Some(old_file) = &old_file {
+                    old_bytes.resize(bytes.len(), 0);
+                    old_file.read_exact_at(&mut old_bytes, offset).context("read", path)?;
+                    if old_bytes == bytes {
+                        return Ok(());
+                    }
+                }
+                file.write_all_at(bytes, offset).context("write", path)
             })?;
             reach_fault_point()?;
             let result = if length < previous_length { file.set_len(length) } else { Ok(()) };
@@ -174,7 +189,7 @@ impl ChangeWriter<'_> {
             }
             file.sync_all().context("write", path)?;
             // A change of only the attributes must not make another writer's edit the job's own.
-            if content.extents.is_empty()
+            if content.get_length() == 0
                 && length == previous_length
                 && !is_truncated
                 && !self.is_known_file(name, &metadata)?

@@ -17,7 +17,9 @@ use rustix::fs::{AtFlags, CWD, utimensat};
 
 use crate::attributes::{Attributes, create_timestamps};
 use crate::change_writer::{ChangeWriter, is_same_file};
-use crate::directory::{find_metadata, remove_file_if_present, remove_tree_if_present, sync_path};
+use crate::directory::{
+    OutputDirectory, find_metadata, remove_file_if_present, remove_tree_if_present, sync_path,
+};
 use crate::error::{IoContext, IoTolerance, Result};
 use crate::name::OutputName;
 use crate::nfs;
@@ -99,10 +101,15 @@ impl<'a> RenameSources<'a> {
 }
 
 /// Makes `path` a link of the published file `source`, if that starts with `content`. Returns whether it has.
-fn link_equal_file(source: &Path, content: &Content, path: &Path) -> Result<bool> {
+fn link_equal_file(
+    directory: &OutputDirectory,
+    source: &Path,
+    content: &Content,
+    path: &Path,
+) -> Result<bool> {
     // A write through a mapping need not change the modification time.
     let link = || {
-        Ok(starts_with_content(source, content)?
+        Ok(starts_with_content(directory, source, content)?
             && nfs::use_current_entry(source, || fs::hard_link(source, path)).map(|()| true)?)
     };
     // The file can be another user's, have just been taken by a consumer, or be under another quota.
@@ -144,7 +151,7 @@ impl<'a> ChangeWriter<'a> {
         {
             let link =
                 self.lock.generate_temporary_path(&self.directory.get_published_path(name))?;
-            if link_equal_file(&source_path, content, &link)?
+            if link_equal_file(self.directory, &source_path, content, &link)?
                 && let Some(prepared) = self.prepared_paths.insert(name, link)
             {
                 remove_file_if_present(&prepared)?;
@@ -386,7 +393,7 @@ impl<'a> ChangeWriter<'a> {
         let partial_version = self.get_version_content(replay, step).filter(|_| step.is_partial);
         let partial_version = partial_version.map(|it| it.create_replacement()).transpose()?;
         let content = partial_version.as_ref().and_then(ChangeKind::get_content).unwrap_or(content);
-        link_equal_file(&source_path, content, path)
+        link_equal_file(self.directory, &source_path, content, path)
     }
 
     /// Returns whether both names of the rename that `step` belongs to are links of one published file.

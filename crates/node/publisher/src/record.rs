@@ -111,7 +111,8 @@ pub enum ChangeKind {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Content {
-    pub extents: Vec<Extent>,
+    /// Empty for [`Storage::WholeFile`]; [`Self::iterate_blocks`] covers that too.
+    extents: Vec<Extent>,
     /// The bytes of the extents, concatenated.
     pub storage: Storage,
 }
@@ -129,15 +130,58 @@ pub enum Storage {
     Inline(#[serde(with = "serde_bytes")] Vec<u8>),
     /// The name of a file in the `sealed` directory, or an absolute path on another file system.
     File(OutputName),
+    /// Like `File`, for a large file without checksums. Its `length` and the time of its change identify it.
+    WholeFile {
+        name: OutputName,
+        length: u64,
+    },
 }
 
 impl Content {
+    pub fn from_extents(extents: Vec<Extent>, storage: Storage) -> Self {
+        assert!(!matches!(storage, Storage::WholeFile { .. }), "a whole file has no extents");
+        Self { extents, storage }
+    }
+
+    /// Every host that has written the sealed file `name` must have synced it.
+    pub fn from_whole_file(name: OutputName, length: u64) -> Self {
+        Self { extents: Vec::new(), storage: Storage::WholeFile { name, length } }
+    }
+
+    /// Returns `None` if the content has no checksums.
+    pub fn get_extents(&self) -> Option<&[Extent]> {
+        (!matches!(self.storage, Storage::WholeFile { .. })).then_some(&self.extents)
+    }
+
+    fn get_whole_length(&self) -> u64 {
+        if let Storage::WholeFile { length, .. } = self.storage { length } else { 0 }
+    }
+
+    /// Yields the ranges of at most [`BLOCK_BYTES`] that the content has, each with its checksum.
+    pub fn iterate_blocks(&self) -> impl Iterator<Item = (Range<u64>, Option<u64>)> {
+        let extents = self.extents.iter();
+        let checked = extents.map(|it| (it.offset..it.offset + it.length, Some(it.checksum)));
+        checked.chain(iterate_block_ranges(0..self.get_whole_length()).map(|range| (range, None)))
+    }
+
+    pub fn iterate_ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        self.iterate_blocks().map(|(range, _)| range)
+    }
+
     pub fn get_length(&self) -> u64 {
-        self.extents.iter().map(|extent| extent.length).sum()
+        self.get_whole_length() + self.extents.iter().map(|extent| extent.length).sum::<u64>()
+    }
+
+    /// Returns the offset after the last byte.
+    fn get_end_offset(&self) -> u64 {
+        self.extents.last().map_or(self.get_whole_length(), |last| last.offset + last.length)
     }
 
     pub fn get_file_name(&self) -> Option<&Path> {
-        if let Storage::File(name) = &self.storage { Some(name.as_path()) } else { None }
+        match &self.storage {
+            Storage::Inline(_) => None,
+            Storage::File(name) | Storage::WholeFile { name, .. } => Some(name.as_path()),
+        }
     }
 }
 
@@ -153,8 +197,7 @@ impl ChangeKind {
     pub fn get_file_status(&self) -> Option<FileStatus> {
         match *self {
             Self::Replace { ref content, attributes } => {
-                let length = content.extents.last().map_or(0, |last| last.offset + last.length);
-                Some(FileStatus { length, attributes })
+                Some(FileStatus { length: content.get_end_offset(), attributes })
             }
             Self::Patch { length, attributes, .. } => Some(FileStatus { length, attributes }),
             _ => None,
@@ -175,8 +218,12 @@ impl Batch {
 
 /// Splits `range` into ranges of at most [`BLOCK_BYTES`].
 pub fn split_at_blocks(range: Range<u64>) -> Vec<Range<u64>> {
+    iterate_block_ranges(range).collect()
+}
+
+fn iterate_block_ranges(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
     let starts = range.clone().step_by(BLOCK_BYTES as usize);
-    starts.map(|start| start..range.end.min(start + BLOCK_BYTES)).collect()
+    starts.map(move |start| start..range.end.min(start + BLOCK_BYTES))
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

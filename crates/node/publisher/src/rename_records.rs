@@ -132,7 +132,14 @@ impl PublishingLock {
         let link = self.generate_temporary_path(path)?;
         let mut step = self.current_step.lock().expect("no publisher panics");
         let Some(step) = step.as_mut().filter(|step| step.path == path) else { return Ok(link) };
-        let checksum = combine_checksums(content.extents.iter().map(|extent| extent.checksum));
+        let checksum = match content.get_extents() {
+            Some(extents) => combine_checksums(extents.iter().map(|extent| extent.checksum)),
+            None => {
+                let name = content.get_file_name().expect("inline content has checksums");
+                let sealed = self.directory.get_sealed_path().join(name);
+                read_combined_checksum(&sealed).context("read", &sealed)?
+            }
+        };
         let record_path = link.with_extension(REWRITE_EXTENSION);
         self.directory.create_marker(&Path::new(&step.key).join(checksum), &record_path)?;
         step.record_paths.push(record_path);

@@ -33,10 +33,6 @@ fn intersect_ranges(left: &Range<u64>, right: Range<u64>) -> Option<Range<u64>> 
     Some(left.start.max(right.start)..left.end.min(right.end)).filter(|range| !range.is_empty())
 }
 
-fn get_extent_range(extent: &Extent) -> Range<u64> {
-    extent.offset..extent.offset + extent.length
-}
-
 /// Returns the ranges among `ranges`, which are sorted and disjoint, that overlap `range`.
 fn find_overlaps(ranges: &[Range<u64>], range: Range<u64>) -> Range<usize> {
     ranges.partition_point(|it| it.end <= range.start)
@@ -72,8 +68,7 @@ impl<'a> VersionContent<'a> {
 
     /// Returns the change that creates a file with the bytes from `offset` on.
     pub fn create_tail(&self, offset: u64) -> Result<ChangeKind> {
-        let mut content = self.read_ranges(&split_at_blocks(offset..self.length))?;
-        content.extents.iter_mut().for_each(|extent| extent.offset -= offset);
+        let content = self.read_ranges(&split_at_blocks(offset..self.length), offset)?;
         Ok(ChangeKind::Replace { content, attributes: self.attributes })
     }
 
@@ -96,7 +91,7 @@ impl<'a> VersionContent<'a> {
             ranges.sort_by_key(|range| range.start);
             let end = ranges.last().map_or(0, |range| range.end).max(previous_length);
             let length = if patch_index + 1 == patch_count { self.length } else { end };
-            let content = self.read_ranges(&ranges)?;
+            let content = self.read_ranges(&ranges, 0)?;
             apply(ChangeKind::Patch {
                 content,
                 previous_length,
@@ -111,7 +106,7 @@ impl<'a> VersionContent<'a> {
     /// Returns the sorted and disjoint ranges below `limit` that may differ from the version with
     /// `previous_index`. Each is sealed or beyond the last version's end, so that version restores it.
     fn find_changed_ranges(&self, previous_index: Option<usize>, limit: u64) -> Vec<Range<u64>> {
-        let sealed = self.content.extents.iter().map(get_extent_range);
+        let sealed = self.content.iterate_ranges();
         let sealed = sealed.filter_map(|range| intersect_ranges(&range, 0..limit));
         let Some(previous_index) = previous_index else { return sealed.collect() };
         let start =
@@ -135,8 +130,9 @@ impl<'a> VersionContent<'a> {
         sealed.chain(discarded).flat_map(select_changed).collect()
     }
 
-    /// Reads `ranges`, which are sorted, disjoint and at most [`BLOCK_BYTES`] long.
-    fn read_ranges(&self, ranges: &[Range<u64>]) -> Result<Content> {
+    /// Reads `ranges`, which are sorted, disjoint and at most [`BLOCK_BYTES`] long. The result's offsets are
+    /// relative to `base_offset`.
+    fn read_ranges(&self, ranges: &[Range<u64>], base_offset: u64) -> Result<Content> {
         debug_assert!(ranges.iter().all(|range| range.end - range.start <= BLOCK_BYTES));
         let mut buffers =
             Vec::from_iter(ranges.iter().map(|it| vec![0; (it.end - it.start) as usize]));
@@ -151,15 +147,14 @@ impl<'a> VersionContent<'a> {
             }
             Ok(())
         };
-        let is_selected =
-            |extent: &Extent| !find_overlaps(ranges, get_extent_range(extent)).is_empty();
+        let is_selected = |block: &Range<u64>| !find_overlaps(ranges, block.clone()).is_empty();
         read_verified(self.directory, &self.path, self.content, is_selected, &mut copy_bytes)?;
         self.later_overwrites.iter().rev().try_for_each(|it| copy_bytes(it.offset, it.bytes))?;
         let extents = ranges.iter().zip(&buffers).map(|(range, bytes)| Extent {
-            offset: range.start,
+            offset: range.start - base_offset,
             length: bytes.len() as u64,
             checksum: compute_checksum(bytes),
         });
-        Ok(Content { extents: extents.collect(), storage: Storage::Inline(buffers.concat()) })
+        Ok(Content::from_extents(extents.collect(), Storage::Inline(buffers.concat())))
     }
 }

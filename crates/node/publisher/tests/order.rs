@@ -38,7 +38,7 @@ fn order_calls(old_names: &[&str], calls: &str) -> String {
     let changes = Vec::from_iter(files.into_iter().map(|(name, (history, time))| {
         let kind = time.map_or(ChangeKind::Remove { needs_tombstone: false }, |seconds| {
             ChangeKind::Replace {
-                content: Content { extents: Vec::new(), storage: Storage::Inline(Vec::new()) },
+                content: Content::from_extents(Vec::new(), Storage::Inline(Vec::new())),
                 attributes: Attributes { mode: 0, group_id: 0, modified: Some((seconds, 0)) },
             }
         });

@@ -7,7 +7,7 @@
 //! | Locks and exclusive creations exclude others | `file_locks`, `other_jobs` |
 //! | Calls that bypass glibc are trapped | `filter/` of `respare-staging-preload`, `static_tools` |
 //! | A repeated initialization sees its first files | `initialization`, `code_files` |
-//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `hard_links`, `linked_writes`, `published_entries`, `origins` |
+//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `large_files`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `hard_links`, `linked_writes`, `published_entries`, `origins` |
 //! | Images save temporary files | `temporary`, `undo_log`, `inode_history`, `cache_entries`, `append_log` |
 //! | `respare verify` restores unstaged files | `originals`, `write_reversal` |
 //! | A saved epoch is published | `background` |
@@ -33,6 +33,7 @@ mod imports;
 mod initialization;
 mod inode_history;
 mod journal;
+mod large_files;
 mod launch_attributes;
 mod linked_inputs;
 mod linked_writes;

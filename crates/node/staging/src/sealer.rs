@@ -2,36 +2,37 @@
 //!
 //! All of this runs while no rank of the job can change a file.
 
+mod block_reader;
+mod file_version;
+
 use std::collections::{BTreeSet, HashMap};
-use std::fs::{File, Metadata};
 use std::io::{ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use respare_coding::compute_checksum;
 use respare_publisher::appends::report_growth;
 use respare_publisher::attributes::{Attributes, open_for_reading, open_handle, reopen_handle};
-use respare_publisher::directory::{
-    find_metadata, generate_unique_name, read_marker, remove_file_if_present,
-};
+use respare_publisher::directory::{generate_unique_name, read_marker, remove_file_if_present};
 use respare_publisher::error::{IoContext, Result};
 use respare_publisher::extended_attributes::{ExtendedAttributes, copy_extended_attributes};
-use respare_publisher::file_copy::is_sparse;
 use respare_publisher::file_layout::create_file_like;
-use respare_publisher::holes::{list_zeroed_holes, write_around_holes};
+use respare_publisher::holes::write_around_holes;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_publisher::order::History;
-use respare_publisher::parallel::process_slices;
+use respare_publisher::other_writers::has_writer;
 use respare_publisher::record::{
     BLOCK_BYTES, Change, ChangeKind, Content, Extent, Storage, split_at_blocks,
 };
 use respare_publisher::revision::{Revision, is_same_time};
 use respare_types::Epoch;
 
+use self::block_reader::BlockReader;
+use self::file_version::{Comparison, FileVersion};
 use crate::nfs_holders::RetainedFiles;
 use crate::rounds::{Usage, Usages};
 use crate::workspace::{Access, Entry, Layer, Workspace};
@@ -44,38 +45,11 @@ const MAX_INLINE_BYTES_PER_SEAL: u64 = 4 << 20;
 /// not reveal its readers. One node writes these bytes for all ranks.
 const MAX_EXTENSION_BYTES: u64 = 16 << 20;
 
-/// 16 MiB, which takes milliseconds to read.
-const BLOCKS_PER_THREAD: usize = 256;
-
 /// What a name will be once every sealed change is published.
 enum Version {
     /// Removed, a directory or a symbolic link.
     NoFile,
     File(FileVersion),
-}
-
-struct FileVersion {
-    length: u64,
-    /// By block. One without a checksum has not been read, and only appends to it are pending.
-    checksums: Vec<Option<u64>>,
-    attributes: Attributes,
-    /// Whether this generation has sealed a change of the file.
-    is_changed: bool,
-    /// Whether this generation has opened the file for appending.
-    is_appended: bool,
-}
-
-impl FileVersion {
-    fn from_published(metadata: &Metadata) -> Self {
-        let attributes = Attributes::from_metadata(metadata);
-        Self {
-            length: metadata.len(),
-            checksums: Vec::new(),
-            attributes,
-            is_changed: false,
-            is_appended: false,
-        }
-    }
 }
 
 /// When a working copy is evicted, so that a long job does not store its output twice.
@@ -110,6 +84,8 @@ pub struct Sealer {
     retained_files: RetainedFiles,
     inline_bytes: u64,
     published_epoch: Epoch,
+    /// Whether the current seal follows the exit of all ranks.
+    pub is_final: bool,
 }
 
 impl Sealer {
@@ -414,6 +390,7 @@ impl Sealer {
         let version = FileVersion {
             length,
             checksums: Vec::new(),
+            unread_epoch: previous.unread_epoch,
             attributes,
             is_changed: true,
             is_appended: true,
@@ -473,46 +450,75 @@ impl Sealer {
         }
         let (length, attributes) = (source.length, Attributes::from_metadata(&entry.metadata));
         let block_count = length.div_ceil(BLOCK_BYTES) as usize;
-        let (mut checksums, mut patch) = (Vec::new(), None);
-        if let Some(mut previous) = previous {
-            let published = workspace.directory.get_published_path(name);
-            let ranges =
-                find_changed_ranges(&source, &attributes, usage, &published, &mut previous)?;
-            // An equal file that has replaced the previous one has another identity.
-            if ranges.is_empty()
-                && length == previous.length
-                && attributes == previous.attributes
-                && !history.is_replaced
-            {
+        let is_large = workspace.is_large(length);
+        // The write logs have ended with the ranks, so a comparison would read the whole file.
+        let is_last_version = self.is_final
+            && is_large
+            && !usage.is_open
+            && has_writer(&entry.path) != Some(true)
+            && match previous.as_ref().filter(|_| !history.is_replaced) {
+                Some(previous) => {
+                    may_replace_unread(workspace, name, entry, previous, is_appended)?
+                }
+                None => true,
+            };
+        let (mut checksums, mut unread_epoch, mut patch) = (Vec::new(), Epoch(0), None);
+        // Where the program has itself replaced the file, even an equal one has another identity.
+        if let Some(mut previous) = previous.filter(|_| !history.is_replaced && !is_last_version) {
+            let comparison = Comparison {
+                source: &source,
+                attributes: &attributes,
+                published_path: &workspace.directory.get_published_path(name),
+                published_epoch: self.published_epoch,
+                max_small_bytes: workspace.max_small_bytes,
+            };
+            let ranges = comparison.find_changed_ranges(usage, &mut previous)?;
+            if ranges.is_empty() && length == previous.length && attributes == previous.attributes {
                 self.versions
                     .insert(name.clone(), Version::File(FileVersion { is_appended, ..previous }));
                 return Ok(None);
             }
             // A replacement is atomic for readers, so it is preferred where it costs about the same.
-            // It is required where the program has itself replaced the file.
             // It would detach the descriptors through which other writers append, or readers follow a log.
             let is_extended = (1..=MAX_EXTENSION_BYTES)
                 .contains(&length.saturating_sub(previous.length))
                 && ranges.iter().all(|range| range.end > previous.length);
-            let is_patched = (2 * ranges.len() <= block_count || is_appended || is_extended)
-                && !history.is_replaced;
-            patch = is_patched.then_some((ranges, previous.length));
-            checksums = previous.checksums;
+            if 2 * ranges.len() <= block_count || is_appended || is_extended {
+                patch = Some((ranges, previous.length));
+                (checksums, unread_epoch) = (previous.checksums, previous.unread_epoch);
+            }
         }
         let (ranges, previous_length) = patch.unzip();
-        let whole_file = previous_length.is_none().then_some(&attributes);
-        let ranges = ranges.unwrap_or_else(|| split_at_blocks(0..length));
-        let is_closed = !usage.is_open && usage.history.get_completion().is_some();
-        let content = if whole_file.is_some() && is_closed && length > MAX_INLINE_BYTES {
-            link_file(workspace, name, entry, &source, ranges)?
-        } else {
-            copy_ranges(&mut self.inline_bytes, workspace, &source, ranges, whole_file)?
+        let is_closed =
+            is_last_version || !usage.is_open && usage.history.get_completion().is_some();
+        let content = match ranges {
+            Some(ranges) => copy_ranges(&mut self.inline_bytes, workspace, &source, ranges, None)?,
+            None if is_closed && length > MAX_INLINE_BYTES => {
+                assert!(!usage.is_open, "{name} would be published while a rank can write it");
+                link_file(workspace, name, entry, &source)?
+            }
+            None => {
+                let ranges = split_at_blocks(0..length);
+                copy_ranges(&mut self.inline_bytes, workspace, &source, ranges, Some(&attributes))?
+            }
         };
-        checksums.resize(block_count, None);
-        for extent in &content.extents {
-            checksums[(extent.offset / BLOCK_BYTES) as usize] = Some(extent.checksum);
+        match content.get_extents() {
+            Some(extents) => {
+                checksums.resize(block_count, None);
+                for extent in extents {
+                    checksums[(extent.offset / BLOCK_BYTES) as usize] = Some(extent.checksum);
+                }
+            }
+            None => unread_epoch = epoch,
         }
-        let version = FileVersion { length, checksums, attributes, is_changed: true, is_appended };
+        let version = FileVersion {
+            length,
+            checksums,
+            unread_epoch,
+            attributes,
+            is_changed: true,
+            is_appended,
+        };
         self.versions.insert(name.clone(), Version::File(version));
         Ok(Some(match previous_length {
             Some(previous_length) => {
@@ -521,6 +527,33 @@ impl Sealer {
             None => ChangeKind::Replace { content, attributes },
         }))
     }
+}
+
+/// Returns whether the working copy `entry` may replace the published file `name`, which is or will be
+/// `previous`, although the two can be equal or differ in few blocks.
+fn may_replace_unread(
+    workspace: &Workspace,
+    name: &OutputName,
+    entry: &Entry,
+    previous: &FileVersion,
+    is_appended: bool,
+) -> Result<bool> {
+    let Some(published) = workspace.find_published(name)? else {
+        return Ok(!workspace.is_origin_published(name)?);
+    };
+    let has_version = |Entry { metadata, .. }: &Entry| {
+        let modified = previous.attributes.modified.unwrap_or_default();
+        Revision { length: previous.length, modified, is_own: false }.matches(metadata)
+    };
+    // The publisher keeps the inode for a writer that it finds. A network file system reveals none.
+    let may_have_hidden_writer = is_appended && has_writer(&published.path).is_none();
+    Ok(!may_have_hidden_writer
+            && published.metadata.nlink() == 1
+            && published.metadata.uid() == entry.metadata.uid()
+            // Another process has edited the file, which is a conflict only if the program has too.
+            && (has_version(&published) || !workspace.is_origin_published(name)?)
+            // Fortran opens its inputs for writing.
+            && (!has_version(entry) || previous.is_changed || workspace.is_own_output(&published)?))
 }
 
 /// Copies, because a process may still be able to write to the original. A
@@ -570,7 +603,7 @@ fn copy_ranges(
             .context("write", &path)?;
         Storage::File(file_name)
     };
-    Ok(Content { extents, storage })
+    Ok(Content::from_extents(extents, storage))
 }
 
 /// Returns the change that would create `entry`, a working copy that the program is about to discard.
@@ -623,17 +656,20 @@ pub fn generate_sealed_name(workspace: &Workspace, path: &Path) -> Result<(Outpu
     Ok((name.expect("a staging directory is canonical"), path))
 }
 
-/// Seals the whole working copy `entry`, whose blocks are `ranges`, without a copy.
+/// Seals the whole working copy `entry` without a copy, and a large one without a read.
 fn link_file(
     workspace: &Workspace,
     name: &OutputName,
     entry: &Entry,
     source: &BlockReader,
-    ranges: Vec<Range<u64>>,
 ) -> Result<Content> {
     let (file_name, path) = generate_sealed_name(workspace, &entry.path)?;
     workspace.directory.create_staging_parents(&path)?;
     workspace.link_sealed_copy(name, entry, &path)?;
+    if workspace.is_large(source.length) {
+        return Ok(Content::from_whole_file(file_name, source.length));
+    }
+    let ranges = split_at_blocks(0..source.length);
     let checksums = source.compute_checksums(&ranges)?;
     let extents = ranges.into_iter().zip(checksums);
     let extents = extents.map(|(range, checksum)| Extent {
@@ -641,7 +677,7 @@ fn link_file(
         length: range.end - range.start,
         checksum,
     });
-    Ok(Content { extents: extents.collect(), storage: Storage::File(file_name) })
+    Ok(Content::from_extents(extents.collect(), Storage::File(file_name)))
 }
 
 /// Undoes what a repeated initialization did to the names in `usages`.
@@ -692,121 +728,4 @@ fn has_same_attributes(
 ) -> bool {
     let [copy_time, input_time] = [copy, input].map(|file| Revision::from_metadata(file).modified);
     (copy.mode() ^ input.mode()) & 0o777 == 0 && is_same_time(copy_time, input_time)
-}
-
-/// Returns the blocks of `source` that differ from `previous`. It reads only those that `usage`
-/// admits, and completes the checksums of `previous` from the file `published` where it must.
-fn find_changed_ranges(
-    source: &BlockReader,
-    attributes: &Attributes,
-    usage: &Usage,
-    published: &Path,
-    previous: &mut FileVersion,
-) -> Result<Vec<Range<u64>>> {
-    let get_range =
-        |length: u64, index: u64| index * BLOCK_BYTES..length.min((index + 1) * BLOCK_BYTES);
-    let block_count = source.length.div_ceil(BLOCK_BYTES);
-    let is_resized = source.length != previous.length;
-    // The blocks before this one have the same bounds in both versions.
-    let common_count =
-        if is_resized { source.length.min(previous.length) / BLOCK_BYTES } else { block_count };
-    // A change that no log explains has come through a direct system call.
-    let is_unexplained = usage.blocks.is_empty()
-        && (source.length < previous.length
-            || !is_resized && attributes.modified != previous.attributes.modified);
-    let reads_all = usage.access == Access::Write || is_unexplained;
-    let mut candidates = BTreeSet::new();
-    for blocks in if reads_all { std::slice::from_ref(&(0..u64::MAX)) } else { &usage.blocks } {
-        candidates.extend(blocks.start..blocks.end.min(common_count));
-    }
-
-    previous.checksums.resize(previous.length.div_ceil(BLOCK_BYTES) as usize, None);
-    let unknown = candidates.iter().filter(|&&index| previous.checksums[index as usize].is_none());
-    let unknown = Vec::from_iter(unknown.copied());
-    if !unknown.is_empty() {
-        let published = BlockReader::open(published)?;
-        let ranges = unknown.iter().map(|&index| get_range(published.length, index));
-        let ranges = Vec::from_iter(ranges.filter(|range| !range.is_empty()));
-        for (index, checksum) in unknown.into_iter().zip(published.compute_checksums(&ranges)?) {
-            previous.checksums[index as usize] = Some(checksum);
-        }
-    }
-    let ranges = Vec::from_iter(candidates.iter().map(|&index| get_range(source.length, index)));
-    // Zeros that fill a hole, or that become one, change no checksum.
-    let is_written = attributes.modified != previous.attributes.modified
-        && !ranges.is_empty()
-        && find_metadata(published)?
-            .is_some_and(|it| it.is_file() && (source.is_sparse || is_sparse(&it)));
-    let old_file = is_written.then(|| BlockReader::open(published).ok()).flatten();
-    let is_changed = source.map_ranges(&ranges, |offset, bytes| {
-        let has_other_holes = |old_file: &BlockReader| {
-            Ok(source.list_holes(offset, bytes)? != old_file.list_holes(offset, bytes)?)
-        };
-        match previous.checksums[(offset / BLOCK_BYTES) as usize] == Some(compute_checksum(bytes)) {
-            true => old_file.as_ref().map_or(Ok(false), has_other_holes),
-            false => Ok(true),
-        }
-    })?;
-    let changed = candidates.into_iter().zip(is_changed).filter(|&(_, is_changed)| is_changed);
-    let indexes = changed.map(|(index, _)| index).chain(common_count..block_count);
-    Ok(indexes.map(|index| get_range(source.length, index)).collect())
-}
-
-struct BlockReader<'a> {
-    path: &'a Path,
-    file: File,
-    length: u64,
-    is_sparse: bool,
-}
-
-impl<'a> BlockReader<'a> {
-    fn open(path: &'a Path) -> Result<Self> {
-        let file = open_for_reading(path).context("open", path)?;
-        let metadata = file.metadata().context("inspect", path)?;
-        Ok(Self { path, length: metadata.len(), is_sparse: is_sparse(&metadata), file })
-    }
-
-    /// Lists the holes among `bytes`, which are those at `offset`, relative to that.
-    fn list_holes(&self, offset: u64, bytes: &[u8]) -> std::io::Result<Vec<Range<u64>>> {
-        if self.is_sparse { list_zeroed_holes(&self.file, offset, bytes) } else { Ok(Vec::new()) }
-    }
-
-    fn has_holes(&self, ranges: &[Range<u64>]) -> Result<bool> {
-        let has_hole = |offset, bytes: &[u8]| Ok(!self.list_holes(offset, bytes)?.is_empty());
-        Ok(self.is_sparse && self.map_ranges(ranges, has_hole)?.contains(&true))
-    }
-
-    fn read_ranges(
-        &self,
-        ranges: &[Range<u64>],
-        mut consume: impl FnMut(u64, &[u8]) -> Result<()>,
-    ) -> Result<()> {
-        let mut buffer = Vec::new();
-        ranges.iter().try_for_each(|range| {
-            buffer.resize((range.end - range.start) as usize, 0);
-            self.file.read_exact_at(&mut buffer, range.start).context("read", self.path)?;
-            consume(range.start, &buffer)
-        })
-    }
-
-    /// Returns the result of `convert` for the offset and the bytes of each of `ranges`.
-    fn map_ranges<T: Send>(
-        &self,
-        ranges: &[Range<u64>],
-        convert: impl Fn(u64, &[u8]) -> std::io::Result<T> + Sync,
-    ) -> Result<Vec<T>> {
-        let slices = process_slices(ranges, BLOCKS_PER_THREAD, |ranges| {
-            let mut values = Vec::new();
-            self.read_ranges(ranges, |offset, bytes| {
-                values.push(convert(offset, bytes).context("read", self.path)?);
-                Ok(())
-            })?;
-            Ok(values)
-        });
-        Ok(slices?.into_iter().flatten().collect())
-    }
-
-    fn compute_checksums(&self, ranges: &[Range<u64>]) -> Result<Vec<u64>> {
-        self.map_ranges(ranges, |_, bytes| Ok(compute_checksum(bytes)))
-    }
 }

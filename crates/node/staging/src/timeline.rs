@@ -276,7 +276,11 @@ impl Timeline {
             .accesses
             .extend(usages.iter().map(|(name, usage)| (name.clone(), usage.access)));
         nfs::run_in_snapshot(|| {
-            usages.iter_mut().try_for_each(|(name, usage)| self.complete_usage(name, usage))
+            usages.iter_mut().try_for_each(|(name, usage)| self.complete_usage(name, usage))?;
+            match self.participant_count {
+                1 => Ok(()),
+                _ => self.workspace.sync_local_writes(&usages),
+            }
         })?;
         Ok(usages)
     }
@@ -380,9 +384,11 @@ impl Timeline {
         self.journal = self.workspace.finish_histories()?;
         let Round::Seal(epoch) = round else { return self.workspace.reset_initialization(usages) };
         self.sealer.evict_files(&self.workspace, &usages, self.published_epoch)?;
+        let is_final = self.pending_seals.get(&epoch).is_some_and(|seal| seal.is_final);
+        self.sealer.is_final = is_final;
         self.changes = self.sealer.seal_names(&self.workspace, &usages, epoch)?;
         self.workspace.seal_hard_links(&usages, &mut self.changes, epoch)?;
-        if !self.pending_seals.get(&epoch).is_some_and(|seal| seal.is_final) {
+        if !is_final {
             self.workspace.preserve_initial_entries(&self.changes, epoch, self.published_epoch)?;
         }
         Ok(())

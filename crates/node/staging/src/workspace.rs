@@ -113,6 +113,8 @@ pub struct Workspace {
     pub unstaged_directories: Arc<UnstagedDirectories>,
     pub worker_index: u32,
     pub is_shared_file_system: bool,
+    /// See `large_files`.
+    pub max_small_bytes: u64,
     pub root: PathBuf,
     /// The names that local ranks have changed since the last seal.
     pub accesses: BTreeMap<OutputName, Access>,
@@ -161,6 +163,7 @@ impl Workspace {
             unstaged_directories: Arc::default(),
             worker_index,
             is_shared_file_system,
+            max_small_bytes: *crate::large_files::MAX_SMALL_BYTES,
             accesses: BTreeMap::new(),
             read_names: HashSet::new(),
             recorded_input_directories: BTreeSet::new(),

@@ -248,9 +248,7 @@ fn sealed_bytes_follow_the_change() {
     let scenario = Scenario::seal_script(&edits.map(|edit| vec![(0, edit)]).into());
     let sealed_bytes =
         scenario.records[1].batches.iter().map(|batch| match &batch.changes[0].kind {
-            ChangeKind::Patch { content, .. } => {
-                content.extents.iter().map(|extent| extent.length).sum()
-            }
+            ChangeKind::Patch { content, .. } => content.get_length(),
             kind => panic!("expected a patch, found {kind:?}"),
         });
     // The second seal also repeats the last block, whose appended bytes are not published yet.
