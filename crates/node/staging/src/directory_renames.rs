@@ -73,7 +73,7 @@ impl Workspace {
             if entry.metadata.is_dir() {
                 self.copy_up_tree(&child, opened_names)?;
             } else {
-                self.copy_up_for_rename(&child, &entry)?;
+                self.copy_up_for_rename(&child, &entry, true)?;
                 if entry.layer != Layer::Staged && entry.metadata.is_file() {
                     self.record_access(&child, Access::Logged)?;
                     self.record_copy(&child, &entry)?;

@@ -170,8 +170,17 @@ impl Workspace {
         }
     }
 
-    /// Like [`Self::copy_up`], for a name that is about to be renamed.
-    pub fn copy_up_for_rename(&self, name: &OutputName, entry: &Entry) -> Result<PathBuf> {
+    /// Like [`Self::copy_up`], for a name that is about to be renamed. With `may_share`, the result can
+    /// be a shared copy; see `sealed_copies`.
+    pub fn copy_up_for_rename(
+        &self,
+        name: &OutputName,
+        entry: &Entry,
+        may_share: bool,
+    ) -> Result<PathBuf> {
+        if may_share && self.share_renamed_file(name, entry)? {
+            return Ok(self.get_staged_path(name));
+        }
         let file = self.find_linked_file(name, entry)?.filter(|_| entry.layer != Layer::Staged);
         if let Some(file) = file
             && (self.find_orphan_copy(&file)?.is_some() || !self.claim_linked_file(name, &file)?)

@@ -77,6 +77,8 @@ impl Workspace {
         let is_staged_directory = entry.as_ref().is_some_and(|entry| entry.metadata.is_dir())
             && self.is_staged_directory(path);
         let times = if is_staged_directory { self.read_directory_times(&name)? } else { None };
+        let is_shared = entry.as_ref().map_or(Ok(false), |it| self.is_shared_copy(&name, it))?;
+        let link_count = u64::from(is_shared);
         let device = if !identity.is_input {
             entry.map(|entry| entry.metadata.dev())
         } else if let Some(input) = self.find_input(&name)? {
@@ -86,7 +88,7 @@ impl Workspace {
             Some(directory.metadata().context("inspect", directory)?.dev())
         };
         let (device, inode) = (device.unwrap_or(0), identity.inode);
-        Ok(Reply::Identified { device, inode, link_count: 0, times, reply: Box::new(reply) })
+        Ok(Reply::Identified { device, inode, link_count, times, reply: Box::new(reply) })
     }
 
     /// Returns the identity of `name`, which exists or is about to. A new file gets one.

@@ -122,9 +122,13 @@ impl Workspace {
         }
         let is_discarded =
             matches!(call, PathCall::Open { flags, .. } if is_truncating(*flags as i32));
-        // Even an inspection must show the inode and the link count that an open file then has.
-        if let Some(sealed) =
-            entry.as_ref().filter(|_| !matches!(call, PathCall::RemoveFile { .. }))
+        // Even an inspection must show the link count that an open file then has. For a large one,
+        // `identify_reply` corrects that.
+        let keeps_link = |entry: &Entry| match call {
+            PathCall::Inspect { .. } => self.is_large(entry.metadata.len()),
+            _ => matches!(call, PathCall::RemoveFile { .. }),
+        };
+        if let Some(sealed) = entry.as_ref().filter(|entry| !keeps_link(entry))
             && self.detach_sealed_copy(
                 name,
                 sealed,
@@ -301,8 +305,14 @@ impl Workspace {
             Some(entry) if !is_writing && entry.layer == Layer::Staged => {
                 forget_cached_content(&entry.path).map(|()| entry.path)?
             }
-            // A reader follows later writes to the job's own file, whenever that was published.
-            Some(entry) if !(is_writing || self.is_own_output(&entry)?) => entry.path,
+            // A reader follows later writes to the job's own file, whenever that was published. A large one
+            // is read like an input, for which `readers` refuses them.
+            Some(entry)
+                if !is_writing
+                    && (self.is_large(entry.metadata.len()) || !self.is_own_output(&entry)?) =>
+            {
+                entry.path
+            }
             Some(entry) if !is_writing => {
                 self.record_access(name, Access::Logged)?;
                 match self.reply_with_copy(name, &entry, true, process_id) {
@@ -623,7 +633,7 @@ impl Workspace {
         target: &Location,
         may_replace: bool,
     ) -> Result<()> {
-        let mut linked_source = None;
+        let (mut linked_source, mut shared_copy) = (None, None);
         let source_path = match source {
             Location::Unstaged(path, _) => {
                 match path.symlink_metadata().context("inspect", path)? {
@@ -646,7 +656,17 @@ impl Workspace {
                     _ if entry.metadata.is_dir() => return self.transfer_directory(source, target),
                     _ => {}
                 }
-                let path = self.copy_up_for_rename(name, &entry)?;
+                // The publication of the target's earlier changes could take the link for their own.
+                let may_share = match target.get_name() {
+                    Some(target) if self.is_large(entry.metadata.len()) => {
+                        self.is_origin_published(target)?
+                    }
+                    _ => false,
+                };
+                let path = self.copy_up_for_rename(name, &entry, may_share)?;
+                if may_share && let Some(copy) = self.find_staged(name)? {
+                    shared_copy = self.is_shared_copy(name, &copy)?.then_some(copy);
+                }
                 linked_source = self.release_hard_link(name, Some(target))?;
                 self.record_change(name, Access::Write, NameEvent::Remove)?;
                 self.record_move(name, &entry, target).map(|()| path)?
@@ -674,8 +694,12 @@ impl Workspace {
             }
         }
         match (source, target) {
-            (Location::Staged { .. }, Location::Staged { name, .. }) => {
+            (Location::Staged { name: source, .. }, Location::Staged { name, .. }) => {
+                shared_copy.iter().try_for_each(|copy| self.mark_moved_link(name, copy))?;
                 self.move_file(&source_path, &target_path)?;
+                if shared_copy.is_some() {
+                    self.remove_sharing_markers(source)?;
+                }
                 linked_source.map_or(Ok(()), |source| self.attach_hard_link(name, source))
             }
             (Location::Unstaged(..), _) => self.import_file(&source_path, &target_path),

@@ -99,6 +99,13 @@ impl Workspace {
         self.replace_marker(&path.with_extension(ORIGINAL_EXTENSION), inode.to_string())
     }
 
+    /// Call it before `copy` replaces the working copy `entry`, which can be a link of its original.
+    pub fn inherit_original(&self, entry: &Entry, copy: &Path) -> Result<()> {
+        let get_path = |inode| self.get_copy_marker_path(inode).with_extension(ORIGINAL_EXTENSION);
+        let Some(original) = read_marker(&get_path(entry.metadata.ino()))? else { return Ok(()) };
+        self.replace_marker(&get_path(copy.metadata().context("inspect", copy)?.ino()), original)
+    }
+
     /// Removes the markers of the published file with `inode`, once the working copy `name` is evicted.
     pub fn remove_copy_markers(&self, name: &OutputName, inode: u64) -> Result<()> {
         let path = self.get_copy_marker_path(inode);
@@ -317,6 +324,9 @@ impl Workspace {
         copy: &Entry,
         original: &Entry,
     ) -> Result<bool> {
+        if copy.is_same_file(original) {
+            return Ok(true);
+        }
         let mut change_time = ChangeTime::from_pair(&copy.metadata, &original.metadata);
         let mut copies = self.unchanged_copies.lock().expect("only the output thread locks it");
         let previous = copies.remove(name);
