@@ -2,6 +2,7 @@
 
 use std::fs::{File, Metadata};
 use std::io::{self, Read, Seek};
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
@@ -31,29 +32,47 @@ pub fn is_sparse(metadata: &Metadata) -> bool {
     metadata.blocks() * SECTOR_BYTES < metadata.len()
 }
 
+/// Makes [`is_copying_file`] true for as long as the result exists.
+pub fn announce_copy() -> impl Drop {
+    Arc::clone(&COPY_TOKEN)
+}
+
 /// Gives the empty file `writer` the content of `reader`, without filling its holes.
 pub fn copy_content(mut reader: &File, mut writer: &File) -> io::Result<()> {
-    let _token = Arc::clone(&COPY_TOKEN);
-    if !is_sparse(&reader.metadata()?) {
-        return io::copy(&mut reader, &mut writer).and_then(|_| finish_copy(writer));
+    let _token = announce_copy();
+    if is_sparse(&reader.metadata()?) {
+        copy_range(reader, writer, 0..u64::MAX, true)?;
+        writer.set_len(reader.metadata()?.len())?;
+    } else {
+        io::copy(&mut reader, &mut writer)?;
     }
-    let mut end = 0;
-    loop {
-        let start = match seek(reader, SeekFrom::Data(end)) {
-            Err(Errno::NXIO) => break,
-            result => result?,
-        };
-        end = seek(reader, SeekFrom::Hole(start))?;
-        reader.seek(io::SeekFrom::Start(start))?;
-        writer.seek(io::SeekFrom::Start(start))?;
-        io::copy(&mut reader.take(end - start), &mut writer)?;
-    }
-    writer.set_len(reader.metadata()?.len())?;
     finish_copy(writer)
 }
 
+/// Copies the bytes of `reader` in `range` to the same offsets of `writer`, but no holes if it `is_sparse`.
+pub fn copy_range(
+    mut reader: &File,
+    mut writer: &File,
+    range: Range<u64>,
+    is_sparse: bool,
+) -> io::Result<()> {
+    let mut offset = range.start;
+    while offset < range.end {
+        let data = match is_sparse.then(|| seek(reader, SeekFrom::Data(offset))) {
+            None => range.clone(),
+            Some(Err(Errno::NXIO)) => break,
+            Some(start) => start?..seek(reader, SeekFrom::Hole(start?))?.min(range.end),
+        };
+        reader.seek(io::SeekFrom::Start(data.start))?;
+        writer.seek(io::SeekFrom::Start(data.start))?;
+        io::copy(&mut reader.take(data.end.saturating_sub(data.start)), &mut writer)?;
+        offset = data.end;
+    }
+    Ok(())
+}
+
 /// Returns the errors of the writes to `file`, which the client of a network file system defers.
-fn finish_copy(file: &File) -> io::Result<()> {
+pub fn finish_copy(file: &File) -> io::Result<()> {
     if is_on_shareable_file_system(file)? {
         file.sync_data()?;
     }

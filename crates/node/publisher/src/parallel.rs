@@ -5,7 +5,7 @@ use std::thread;
 use crate::error::Result;
 
 /// Enough to overlap syncs, and to read at several times the speed of one core.
-const MAX_THREAD_COUNT: usize = 8;
+pub const MAX_THREAD_COUNT: usize = 8;
 /// The number of syncs that is worth a thread.
 pub const SYNCS_PER_THREAD: usize = 16;
 

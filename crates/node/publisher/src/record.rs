@@ -148,6 +148,12 @@ impl Content {
         Self { extents: Vec::new(), storage: Storage::WholeFile { name, length } }
     }
 
+    /// Sets the checksum of each extent.
+    pub fn set_checksums(&mut self, checksums: &[u64]) {
+        assert_eq!(checksums.len(), self.extents.len(), "each extent has one checksum");
+        self.extents.iter_mut().zip(checksums).for_each(|(extent, &it)| extent.checksum = it);
+    }
+
     /// Returns `None` if the content has no checksums.
     pub fn get_extents(&self) -> Option<&[Extent]> {
         (!matches!(self.storage, Storage::WholeFile { .. })).then_some(&self.extents)
@@ -221,7 +227,8 @@ pub fn split_at_blocks(range: Range<u64>) -> Vec<Range<u64>> {
     iterate_block_ranges(range).collect()
 }
 
-fn iterate_block_ranges(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+/// Like [`split_at_blocks`], without the list.
+pub fn iterate_block_ranges(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
     let starts = range.clone().step_by(BLOCK_BYTES as usize);
     starts.map(move |start| start..range.end.min(start + BLOCK_BYTES))
 }

@@ -27,6 +27,7 @@ use respare_types::{Epoch, Generation};
 use self::stdout_queue::StdoutQueue;
 use crate::server::Command;
 use crate::service::{CommandSender, OutputEvent};
+use crate::spread_copies::CopiedParts;
 use crate::workspace::Workspace;
 
 const PUBLICATION_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -220,6 +221,17 @@ impl Background {
             }
         });
         Ok(())
+    }
+
+    /// Runs `work`, this worker's part of the large copies of a round.
+    pub fn start_copies(
+        &self,
+        generation: Generation,
+        work: impl FnOnce() -> Result<CopiedParts> + Send + 'static,
+    ) {
+        spawn_thread(&self.sender, move |sender| {
+            sender.send(Command::FinishCopies { generation, parts: work() })
+        });
     }
 
     /// Frees disk space; whatever remains is removed at the job's end.

@@ -8,6 +8,7 @@
 //! | Calls that bypass glibc are trapped | `filter/` of `respare-staging-preload`, `static_tools` |
 //! | A repeated initialization sees its first files | `initialization`, `code_files` |
 //! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `large_files`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `hard_links`, `linked_writes`, `published_entries`, `origins` |
+//! | All workers make a large copy | `spread_copies`, `restored_files` |
 //! | Images save temporary files | `temporary`, `undo_log`, `inode_history`, `cache_entries`, `append_log` |
 //! | `respare verify` restores unstaged files | `originals`, `write_reversal` |
 //! | A saved epoch is published | `background` |
@@ -59,6 +60,7 @@ mod readers;
 mod remote_mappings;
 mod removed_links;
 mod renamed_inputs;
+mod restored_files;
 mod rounds;
 mod sealed_copies;
 mod sealer;
@@ -68,6 +70,7 @@ mod service;
 mod special_files;
 mod split_links;
 mod spool_directory;
+mod spread_copies;
 mod static_tools;
 mod step_files;
 mod sticky_directories;

@@ -2,7 +2,8 @@
 //!
 //! Any rank may write any file, so files are sealed or reset only while no rank can change one. In
 //! a round, each worker sends the names that its ranks used to their owners. If there is work, the
-//! owners do it, and a second exchange confirms that before any rank continues.
+//! owners do it, and a second exchange confirms that before any rank continues. If a confirmation announces
+//! large copies, all workers make their parts, report them in a third exchange, and then confirm again.
 //!
 //! A worker that has contributed stays frozen until the round ends, even if its epoch is aborted. A
 //! worker that learns of the abort first abstains, which cancels the round for all.
@@ -15,6 +16,7 @@ use respare_publisher::order::History;
 use respare_types::Epoch;
 use serde::{Deserialize, Serialize};
 
+use crate::spread_copies::CopyTask;
 use crate::workspace::Access;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -68,11 +70,24 @@ pub struct Contribution {
     pub usages: Usages,
 }
 
+/// What a worker sends after its work. Most workers have nothing to say, and send no bytes instead.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Confirmation {
+    pub has_plan: bool,
+    /// Whether that plan changes a file.
+    pub has_changes: bool,
+    pub tasks: Vec<CopyTask>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Phase {
+pub enum Phase {
     Idle,
-    Gathering { is_abstention: bool },
+    Gathering {
+        is_abstention: bool,
+    },
     Confirming,
+    /// From a confirmation with tasks until the parts of all workers have arrived.
+    Copying,
 }
 
 /// What a worker does with the result of an exchange.
@@ -130,9 +145,18 @@ impl Rounds {
         self.queue.front().copied().filter(|_| self.phase == Phase::Idle)
     }
 
-    /// Returns whether the exchange in progress is the confirmation of a round.
-    pub fn is_confirming(&self) -> bool {
-        self.phase == Phase::Confirming
+    pub fn get_phase(&self) -> Phase {
+        self.phase
+    }
+
+    /// Call it instead of [`Self::complete_exchange`] if a confirmation has tasks.
+    pub fn start_copies(&mut self) {
+        assert_eq!(std::mem::replace(&mut self.phase, Phase::Copying), Phase::Confirming);
+    }
+
+    /// Call it when the parts of all workers have arrived. Another confirmation follows.
+    pub fn finish_copies(&mut self) {
+        assert_eq!(std::mem::replace(&mut self.phase, Phase::Confirming), Phase::Copying);
     }
 
     /// Starts the next round, and returns whether this worker abstains.
@@ -145,6 +169,7 @@ impl Rounds {
 
     /// Takes all contributions to the exchange in progress; a confirmation has none.
     pub fn complete_exchange(&mut self, contributions: Vec<Contribution>) -> Action {
+        assert_ne!(self.phase, Phase::Copying, "no round ends before its copies");
         let round = self.queue[0];
         if std::mem::replace(&mut self.phase, Phase::Idle) == Phase::Confirming {
             return self.finish_round();

@@ -87,9 +87,7 @@ impl Workspace {
             return Ok(true);
         }
         hold_original(self, name, entry, |_| {
-            self.stage_directory(&name.get_parent().unwrap_or_default())?;
-            self.save_parent_times(name)?;
-            self.record_origin(name, entry)?;
+            self.prepare_working_copy(name, entry)?;
             self.mark_moved_link(name, entry)?;
             let copy = self.get_staged_path(name);
             // The file can be on another mount, or under another quota.

@@ -2,44 +2,38 @@
 //!
 //! All of this runs while no rank of the job can change a file.
 
-mod block_reader;
+pub mod block_reader;
+mod content_writer;
 mod file_version;
 
-use std::collections::{BTreeSet, HashMap};
-use std::io::{ErrorKind, Write};
-use std::ops::Range;
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::io::ErrorKind;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use respare_coding::compute_checksum;
 use respare_publisher::appends::report_growth;
 use respare_publisher::attributes::{Attributes, open_for_reading, open_handle, reopen_handle};
-use respare_publisher::directory::{generate_unique_name, read_marker, remove_file_if_present};
+use respare_publisher::directory::{read_marker, remove_file_if_present};
 use respare_publisher::error::{IoContext, Result};
-use respare_publisher::extended_attributes::{ExtendedAttributes, copy_extended_attributes};
-use respare_publisher::file_layout::create_file_like;
-use respare_publisher::holes::write_around_holes;
+use respare_publisher::extended_attributes::ExtendedAttributes;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_publisher::order::History;
 use respare_publisher::other_writers::has_writer;
-use respare_publisher::record::{
-    BLOCK_BYTES, Change, ChangeKind, Content, Extent, Storage, split_at_blocks,
-};
+use respare_publisher::record::{BLOCK_BYTES, Change, ChangeKind, Content, split_at_blocks};
 use respare_publisher::revision::{Revision, is_same_time};
 use respare_types::Epoch;
 
 use self::block_reader::BlockReader;
+use self::content_writer::{ContentWriter, copy_ranges, finish_task, link_file};
+pub use self::content_writer::{MAX_INLINE_BYTES, generate_sealed_name};
 use self::file_version::{Comparison, FileVersion};
 use crate::nfs_holders::RetainedFiles;
 use crate::rounds::{Usage, Usages};
+use crate::spread_copies::{CopyTask, Receipts};
 use crate::workspace::{Access, Entry, Layer, Workspace};
-
-/// Content up to this size travels in the output record, and needs no sync before the commit.
-pub const MAX_INLINE_BYTES: u64 = 16 << 10;
-const MAX_INLINE_BYTES_PER_SEAL: u64 = 4 << 20;
 
 /// A file that has only grown, by at most this much, is extended in place, since a network file system does
 /// not reveal its readers. One node writes these bytes for all ranks.
@@ -82,7 +76,7 @@ pub struct Sealer {
     /// Those that each directory had at its last seal.
     directory_attributes: HashMap<OutputName, Attributes>,
     retained_files: RetainedFiles,
-    inline_bytes: u64,
+    content_writer: ContentWriter,
     published_epoch: Epoch,
     /// Whether the current seal follows the exit of all ranks.
     pub is_final: bool,
@@ -145,7 +139,7 @@ impl Sealer {
         usages: &Usages,
         epoch: Epoch,
     ) -> Result<Vec<Change>> {
-        self.inline_bytes = 0;
+        self.content_writer = ContentWriter::default();
         let previous_held_names = self.update_held_names(workspace, usages)?;
         self.retained_files.update_links(workspace, usages)?;
         let mut changes = Vec::new();
@@ -255,6 +249,45 @@ impl Sealer {
             });
         }
         workspace.check_published_ancestors(&changes).map(|()| changes)
+    }
+
+    /// Returns the copies that `changes`, those of the last seal, still need.
+    pub fn list_tasks(&mut self, workspace: &Workspace, changes: &[Change]) -> Vec<CopyTask> {
+        let sealed = workspace.directory.get_sealed_path();
+        let names = changes.iter().filter_map(|change| change.kind.get_content()?.get_file_name());
+        let paths = HashSet::<_>::from_iter(names.map(|name| sealed.join(name)));
+        self.content_writer.tasks.retain(|task| paths.contains(&task.get_target_path(workspace)));
+        self.content_writer.tasks.clone()
+    }
+
+    /// Completes `changes` once all workers have made their parts of the copies from [`Self::list_tasks`].
+    pub fn finish_tasks(
+        &mut self,
+        workspace: &Workspace,
+        changes: &mut [Change],
+        receipts: &mut Receipts,
+    ) -> Result<()> {
+        let mut kinds =
+            HashMap::<_, _>::from_iter(changes.iter_mut().map(|it| (&it.name, &mut it.kind)));
+        for task in std::mem::take(&mut self.content_writer.tasks) {
+            let kind = kinds.remove(&task.name).expect("each task has a change");
+            let checksums = receipts.take_checksums(&task);
+            let checksums = checksums.ok_or_else(|| workspace.report_vanished_copy(&task.name))?;
+            finish_task(workspace, &task, kind, &checksums)?;
+            if let Some(extents) = kind.get_content().and_then(Content::get_extents)
+                && let Some(Version::File(version)) = self.versions.get_mut(&task.name)
+            {
+                version.set_checksums(extents);
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets the unchanged working copy of `name` be evicted once no rank uses it.
+    pub fn add_unchanged_copy(&mut self, name: OutputName) {
+        let retention =
+            Retention { epoch: Epoch(0), last_use: Instant::now(), idle_time: Duration::ZERO };
+        self.retentions.insert(name, retention);
     }
 
     /// Returns [`Change::base_attributes`] and [`Change::extended_attributes`] for the change `kind` of `name`.
@@ -397,7 +430,7 @@ impl Sealer {
         };
         self.versions.insert(name.clone(), Version::File(version));
         let ranges = split_at_blocks(previous_length..length);
-        let content = copy_ranges(&mut self.inline_bytes, workspace, &source, ranges, None)?;
+        let content = self.content_writer.copy_tail(workspace, &source, ranges)?;
         let modified =
             Attributes::from_metadata(&source.file.metadata().context("inspect", tail)?).modified;
         let attributes = Attributes { modified, ..attributes };
@@ -491,27 +524,13 @@ impl Sealer {
         let (ranges, previous_length) = patch.unzip();
         let is_closed =
             is_last_version || !usage.is_open && usage.history.get_completion().is_some();
-        let content = match ranges {
-            Some(ranges) => copy_ranges(&mut self.inline_bytes, workspace, &source, ranges, None)?,
-            None if is_closed && length > MAX_INLINE_BYTES => {
-                assert!(!usage.is_open, "{name} would be published while a rank can write it");
-                link_file(workspace, name, entry, &source)?
-            }
-            None => {
-                let ranges = split_at_blocks(0..length);
-                copy_ranges(&mut self.inline_bytes, workspace, &source, ranges, Some(&attributes))?
-            }
+        let content = if ranges.is_none() && is_closed && length > MAX_INLINE_BYTES {
+            assert!(!usage.is_open, "{name} would be published while a rank can write it");
+            link_file(workspace, name, entry, &source)?
+        } else {
+            self.content_writer.copy_content(workspace, name, entry, &source, ranges)?
         };
-        match content.get_extents() {
-            Some(extents) => {
-                checksums.resize(block_count, None);
-                for extent in extents {
-                    checksums[(extent.offset / BLOCK_BYTES) as usize] = Some(extent.checksum);
-                }
-            }
-            None => unread_epoch = epoch,
-        }
-        let version = FileVersion {
+        let mut version = FileVersion {
             length,
             checksums,
             unread_epoch,
@@ -519,6 +538,10 @@ impl Sealer {
             is_changed: true,
             is_appended,
         };
+        match content.get_extents() {
+            Some(extents) => version.set_checksums(extents),
+            None => version.unread_epoch = epoch,
+        }
         self.versions.insert(name.clone(), Version::File(version));
         Ok(Some(match previous_length {
             Some(previous_length) => {
@@ -554,56 +577,6 @@ fn may_replace_unread(
             && (has_version(&published) || !workspace.is_origin_published(name)?)
             // Fortran opens its inputs for writing.
             && (!has_version(entry) || previous.is_changed || workspace.is_own_output(&published)?))
-}
-
-/// Copies, because a process may still be able to write to the original. A
-/// file that will itself be published gets its `attributes`.
-fn copy_ranges(
-    inline_bytes: &mut u64,
-    workspace: &Workspace,
-    source: &BlockReader,
-    ranges: Vec<Range<u64>>,
-    attributes: Option<&Attributes>,
-) -> Result<Content> {
-    let byte_count: u64 = ranges.iter().map(|range| range.end - range.start).sum();
-    let (file_name, path) = generate_sealed_name(workspace, source.path)?;
-    let mut extents = Vec::with_capacity(ranges.len());
-    let mut copy_to = |write: &mut dyn FnMut(u64, &[u8]) -> std::io::Result<()>| {
-        source.read_ranges(&ranges, |offset, bytes| {
-            let (length, checksum) = (bytes.len() as u64, compute_checksum(bytes));
-            extents.push(Extent { offset, length, checksum });
-            write(offset, bytes).context("write", &path)
-        })
-    };
-    let is_inline = byte_count <= MAX_INLINE_BYTES
-        && *inline_bytes + byte_count <= MAX_INLINE_BYTES_PER_SEAL
-        && !source.has_holes(&ranges)?;
-    let storage = if is_inline {
-        *inline_bytes += byte_count;
-        let mut content = Vec::new();
-        copy_to(&mut |_, bytes| content.write_all(bytes))?;
-        Storage::Inline(content)
-    } else {
-        workspace.directory.create_staging_parents(&path)?;
-        let file = create_file_like(source.path, &path).context("create", &path)?;
-        let mut position = 0;
-        let result = copy_to(&mut |offset, bytes| {
-            write_around_holes(&file, position, bytes, &source.list_holes(offset, bytes)?)?;
-            position += bytes.len() as u64;
-            Ok(())
-        });
-        let set_length = || if source.is_sparse { file.set_len(byte_count) } else { Ok(()) };
-        let result = result.and_then(|()| set_length().context("write", &path));
-        result.inspect_err(|_| drop(remove_file_if_present(&path)))?;
-        nfs::flush_writes(&file).context("write", &path)?;
-        attributes
-            .map_or(Ok(()), |attributes| {
-                copy_extended_attributes(&source.file, &file).and_then(|()| attributes.apply(&file))
-            })
-            .context("write", &path)?;
-        Storage::File(file_name)
-    };
-    Ok(Content::from_extents(extents, storage))
 }
 
 /// Returns the change that would create `entry`, a working copy that the program is about to discard.
@@ -643,41 +616,6 @@ fn check_sole_writer(workspace: &Workspace, name: &OutputName, max_length: u64) 
         }
         _ => Ok(()),
     }
-}
-
-/// Returns the name and the path of a new sealed file on the file system of the working copy `path`.
-pub fn generate_sealed_name(workspace: &Workspace, path: &Path) -> Result<(OutputName, PathBuf)> {
-    workspace.directory.protect_private_content(path)?;
-    let sealed = workspace.directory.get_sealed_path();
-    let directory =
-        workspace.find_staging_directory(path)?.join(sealed.file_name().unwrap_or_default());
-    let path = directory.join(generate_unique_name("content"));
-    let name = OutputName::from_path(path.strip_prefix(&sealed).unwrap_or(&path));
-    Ok((name.expect("a staging directory is canonical"), path))
-}
-
-/// Seals the whole working copy `entry` without a copy, and a large one without a read.
-fn link_file(
-    workspace: &Workspace,
-    name: &OutputName,
-    entry: &Entry,
-    source: &BlockReader,
-) -> Result<Content> {
-    let (file_name, path) = generate_sealed_name(workspace, &entry.path)?;
-    workspace.directory.create_staging_parents(&path)?;
-    workspace.link_sealed_copy(name, entry, &path)?;
-    if workspace.is_large(source.length) {
-        return Ok(Content::from_whole_file(file_name, source.length));
-    }
-    let ranges = split_at_blocks(0..source.length);
-    let checksums = source.compute_checksums(&ranges)?;
-    let extents = ranges.into_iter().zip(checksums);
-    let extents = extents.map(|(range, checksum)| Extent {
-        offset: range.start,
-        length: range.end - range.start,
-        checksum,
-    });
-    Ok(Content::from_extents(extents.collect(), Storage::File(file_name)))
 }
 
 /// Undoes what a repeated initialization did to the names in `usages`.

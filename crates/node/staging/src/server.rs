@@ -48,6 +48,7 @@ use crate::new_names::NewNames;
 use crate::other_jobs::OtherJobs;
 use crate::path_calls::{is_write_open, reply_with_path};
 use crate::service::{CommandSender, OutputEvent};
+use crate::spread_copies::CopiedParts;
 use crate::static_tools::trace_process;
 use crate::temporary::find_temporary_path;
 use crate::timeline::{Clients, Timeline};
@@ -82,6 +83,7 @@ pub enum Command {
     Publish { epoch: Epoch, worker_index: u32, record: Vec<u8> },
     FinishPublishing(PublishResult),
     FinishSealing(Result<OutputEvent>),
+    FinishCopies { generation: Generation, parts: Result<CopiedParts> },
     CompleteAllgather { generation: Generation, results: Vec<Vec<u8>> },
     RequestEpoch,
     ReportPublicationError(String),
@@ -391,6 +393,13 @@ impl Server {
                 timeline.request_seal(epoch, is_final, &mut self.clients)?;
             }
             (Command::Discard { epoch }, Some(timeline)) => timeline.abort_seal(epoch),
+            (Command::FinishCopies { generation, parts }, Some(timeline))
+                if generation == timeline.generation && !self.has_failed =>
+            {
+                let result =
+                    parts.and_then(|parts| timeline.report_parts(parts, &mut self.clients));
+                self.report_round_failure(result);
+            }
             (Command::CompleteAllgather { generation, results }, Some(timeline))
                 if generation == timeline.generation && !self.has_failed =>
             {
@@ -439,6 +448,9 @@ impl Server {
             return Ok(());
         }
         timeline.events.drain(..).for_each(&self.on_event);
+        if let Some(work) = timeline.take_copy_work() {
+            self.background.start_copies(timeline.generation, work);
+        }
         if let Some((epoch, record)) = timeline.sealed_epoch.take().zip(timeline.record.as_ref()) {
             if !timeline.has_unpublished_changes {
                 self.file_locks.release_deferred_locks(epoch);

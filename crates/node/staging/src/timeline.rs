@@ -15,12 +15,17 @@ use respare_publisher::record::{Batch, Change, OutputRecord, RankState, encode};
 use respare_publisher::stdout_publisher::get_log_path;
 use respare_types::ranks::GenerationPlan;
 use respare_types::{Epoch, Generation, Rank};
+use serde::de::DeserializeOwned;
 
 use crate::client::{Client, ClientCut, get_position};
 use crate::initialization::SavedProgress;
-use crate::rounds::{Action, Contribution, Round, Rounds, Usage, Usages, add_usage};
+use crate::restored_files::RestoredFiles;
+use crate::rounds::{
+    Action, Confirmation, Contribution, Phase, Round, Rounds, Usage, Usages, add_usage,
+};
 use crate::sealer::Sealer;
 use crate::service::OutputEvent;
+use crate::spread_copies::{CopiedPart, CopiedParts, CopyShare, CopyTask, Receipts};
 use crate::step_files::StepFiles;
 use crate::workspace::{Access, Workspace, flush_writes};
 use crate::write_log::ChangedBlocks;
@@ -62,11 +67,25 @@ pub struct Timeline {
     open_accesses: BTreeMap<OutputName, Access>,
     /// What local ranks have changed since the last seal; `None` if that is not known.
     changed_blocks: Option<ChangedBlocks>,
+    restored_files: RestoredFiles,
+    /// This worker's part of the round's copies, until a thread takes it.
+    copy_share: Option<CopyShare>,
+    /// That thread stops when it is dropped.
+    generation_token: Arc<()>,
     exchange_count: u64,
     /// The epoch whose record is complete, until the server takes it.
     pub sealed_epoch: Option<Epoch>,
     /// For the server to send.
     pub events: Vec<OutputEvent>,
+}
+
+/// Omits the empty `results` of an exchange.
+fn decode_results<T: DeserializeOwned>(results: &[Vec<u8>]) -> Result<Vec<T>> {
+    let values =
+        results.iter().filter(|bytes| !bytes.is_empty()).map(|it| postcard::from_bytes(it));
+    values
+        .collect::<postcard::Result<_>>()
+        .map_err(|error| OutputError::Other(format!("malformed output list of a worker: {error}")))
 }
 
 impl Timeline {
@@ -91,6 +110,9 @@ impl Timeline {
             plan_count: 0,
             open_accesses: BTreeMap::new(),
             changed_blocks: Some(ChangedBlocks::new()),
+            restored_files: RestoredFiles::default(),
+            copy_share: None,
+            generation_token: Arc::default(),
             exchange_count: 0,
             sealed_epoch: None,
             events: Vec::new(),
@@ -189,7 +211,9 @@ impl Timeline {
             } else {
                 self.collect_usages(clients)?
             };
-            let has_work = !usages.is_empty() || self.sealer.has_evictions(self.published_epoch);
+            let has_work = !usages.is_empty()
+                || self.sealer.has_evictions(self.published_epoch)
+                || round == Round::Reset && !self.get_restored_names().is_empty();
             let has_new_renames = matches!(round, Round::Seal(_))
                 && std::mem::take(&mut self.workspace.journal_writer.has_new_renames)
                 && self.participant_count > 1;
@@ -320,17 +344,25 @@ impl Timeline {
     }
 
     pub fn complete_exchange(&mut self, results: &[Vec<u8>], clients: &mut Clients) -> Result<()> {
-        let is_confirming = self.rounds.is_confirming();
-        let results = results.iter().filter(|bytes| !bytes.is_empty());
-        // A confirmation is empty unless its worker has a plan, and 1 if that changes a file.
-        self.plan_count = if is_confirming { results.clone().count() as u32 } else { 0 };
-        self.has_unpublished_changes |= is_confirming && results.clone().any(|bytes| bytes[0] == 1);
-        let contributions = results.filter(|_| !is_confirming);
-        let contributions =
-            contributions.map(|bytes| postcard::from_bytes(bytes)).collect::<postcard::Result<_>>();
-        let contributions = contributions.map_err(|error| {
-            OutputError::Other(format!("malformed output list of a worker: {error}"))
-        })?;
+        let mut contributions = Vec::new();
+        self.plan_count = 0;
+        match self.rounds.get_phase() {
+            Phase::Idle | Phase::Gathering { .. } => contributions = decode_results(results)?,
+            Phase::Confirming => {
+                let confirmations: Vec<Confirmation> = decode_results(results)?;
+                self.plan_count = confirmations.iter().filter(|it| it.has_plan).count() as u32;
+                self.has_unpublished_changes |= confirmations.iter().any(|it| it.has_changes);
+                let tasks = Vec::from_iter(confirmations.into_iter().flat_map(|it| it.tasks));
+                if !tasks.is_empty() {
+                    self.rounds.start_copies();
+                    let (index, count) = (self.workspace.worker_index, self.participant_count);
+                    self.copy_share =
+                        Some(CopyShare::new(&self.workspace, tasks, index % count, count));
+                    return Ok(());
+                }
+            }
+            Phase::Copying => return self.finish_copies(decode_results(results)?, clients),
+        }
         match self.rounds.complete_exchange(contributions) {
             Action::Nothing | Action::Finish(Round::Start) => Ok(()),
             Action::Work(round, usages) => {
@@ -343,10 +375,9 @@ impl Timeline {
                     !ids.is_empty() && self.open_accesses.contains_key(name)
                 });
                 nfs::run_in_snapshot(|| self.process_owned_names(round, usages))?;
-                let has_plan = !self.changes.is_empty() || !self.journal.is_empty();
-                let confirmation =
-                    Vec::from_iter(has_plan.then_some(u8::from(!self.changes.is_empty())));
-                self.start_exchange(confirmation, Vec::new(), clients)
+                let mut tasks = self.sealer.list_tasks(&self.workspace, &self.changes);
+                tasks.extend(self.restored_files.iterate_tasks().cloned());
+                self.confirm_work(tasks, clients)
             }
             Action::Finish(round) => {
                 self.workspace.release_directory_handles(clients)?;
@@ -372,6 +403,45 @@ impl Timeline {
         }
     }
 
+    fn confirm_work(&mut self, tasks: Vec<CopyTask>, clients: &mut Clients) -> Result<()> {
+        let has_changes = !self.changes.is_empty();
+        let has_plan = has_changes || !self.journal.is_empty();
+        let is_empty = !has_plan && tasks.is_empty();
+        let confirmation =
+            (!is_empty).then(|| encode(&Confirmation { has_plan, has_changes, tasks }));
+        self.start_exchange(confirmation.unwrap_or_default(), Vec::new(), clients)
+    }
+
+    /// Returns the work with which another thread copies this worker's share, for [`Self::report_parts`].
+    pub fn take_copy_work(&mut self) -> Option<impl FnOnce() -> Result<CopiedParts> + use<>> {
+        let (share, token) = (self.copy_share.take()?, Arc::downgrade(&self.generation_token));
+        Some(move || share.copy_blocks(&token))
+    }
+
+    pub fn report_parts(&mut self, parts: CopiedParts, clients: &mut Clients) -> Result<()> {
+        let messages = parts.into_iter().map(|(owner_index, parts)| (owner_index, encode(&parts)));
+        self.start_exchange(Vec::new(), messages.collect(), clients)
+    }
+
+    /// `parts` are those of this worker's tasks, by sender.
+    fn finish_copies(&mut self, parts: Vec<Vec<CopiedPart>>, clients: &mut Clients) -> Result<()> {
+        self.rounds.finish_copies();
+        let mut receipts = Receipts::new(parts.into_iter().flatten());
+        self.sealer.finish_tasks(&self.workspace, &mut self.changes, &mut receipts)?;
+        for name in std::mem::take(&mut self.restored_files)
+            .finish_copies(&self.workspace, &mut receipts)?
+        {
+            self.sealer.add_unchanged_copy(name);
+        }
+        self.confirm_work(Vec::new(), clients)
+    }
+
+    /// Returns the names that this worker owns, and that the images of the resumed epoch hold open.
+    fn get_restored_names(&self) -> &[OutputName] {
+        let record = self.record.as_ref().filter(|_| self.workspace.initialization.resumes_images);
+        record.map_or(&[], |record| &record.held_names)
+    }
+
     fn process_owned_names(&mut self, round: Round, usages: Usages) -> Result<()> {
         // A file that is open now can change and be closed before the next seal.
         self.workspace.accesses = std::mem::take(&mut self.open_accesses);
@@ -382,7 +452,12 @@ impl Timeline {
             self.workspace.reset_launch_attributes(&usages)?;
         }
         self.journal = self.workspace.finish_histories()?;
-        let Round::Seal(epoch) = round else { return self.workspace.reset_initialization(usages) };
+        let Round::Seal(epoch) = round else {
+            self.workspace.reset_initialization(usages)?;
+            self.restored_files =
+                RestoredFiles::plan_copies(&self.workspace, self.get_restored_names())?;
+            return Ok(());
+        };
         self.sealer.evict_files(&self.workspace, &usages, self.published_epoch)?;
         let is_final = self.pending_seals.get(&epoch).is_some_and(|seal| seal.is_final);
         self.sealer.is_final = is_final;

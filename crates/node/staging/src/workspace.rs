@@ -596,9 +596,7 @@ impl Workspace {
             return self.detach_sealed_copy(name, entry, keeps_content).map(|_| path);
         }
         hold_original(self, name, entry, |_| {
-            self.stage_directory(&name.get_parent().unwrap_or_default())?;
-            self.save_parent_times(name)?;
-            self.record_origin(name, entry)?;
+            self.prepare_working_copy(name, entry)?;
             if entry.is_special_file() {
                 return fs::hard_link(&entry.path, &path).context("link", &entry.path);
             } else if !entry.metadata.is_symlink() {
@@ -607,6 +605,13 @@ impl Workspace {
             self.create_marker(&path, read_marker(&entry.path)?.ok_or(refuse(libc::ENOENT))?)
         })?;
         Ok(path)
+    }
+
+    /// Call it before `original` gets a working copy.
+    pub fn prepare_working_copy(&self, name: &OutputName, original: &Entry) -> Result<()> {
+        self.stage_directory(&name.get_parent().unwrap_or_default())?;
+        self.save_parent_times(name)?;
+        self.record_origin(name, original)
     }
 
     /// Copies `entry`, or only its attributes, to a new file that can become the working copy `path`.

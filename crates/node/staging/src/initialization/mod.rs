@@ -116,7 +116,7 @@ pub struct Initialization {
     may_repeat_caller: bool,
     /// Whether the caller's rank saves images.
     pub is_caller_imaged: bool,
-    resumes_images: bool,
+    pub resumes_images: bool,
 }
 
 impl Initialization {

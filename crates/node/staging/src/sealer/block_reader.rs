@@ -13,7 +13,7 @@ use respare_publisher::holes::list_zeroed_holes;
 use respare_publisher::parallel::process_slices;
 
 /// 16 MiB, which takes milliseconds to read.
-const BLOCKS_PER_THREAD: usize = 256;
+pub const BLOCKS_PER_THREAD: usize = 256;
 
 pub struct BlockReader<'a> {
     pub path: &'a Path,

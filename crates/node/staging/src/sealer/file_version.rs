@@ -10,7 +10,7 @@ use respare_publisher::attributes::Attributes;
 use respare_publisher::directory::find_metadata;
 use respare_publisher::error::Result;
 use respare_publisher::file_copy::is_sparse;
-use respare_publisher::record::BLOCK_BYTES;
+use respare_publisher::record::{BLOCK_BYTES, Extent};
 use respare_types::Epoch;
 
 use super::block_reader::BlockReader;
@@ -58,6 +58,14 @@ impl FileVersion {
             attributes: Attributes::from_metadata(metadata),
             is_changed: false,
             is_appended: false,
+        }
+    }
+
+    /// Call it with the `extents` of the change that makes this version.
+    pub fn set_checksums(&mut self, extents: &[Extent]) {
+        self.checksums.resize(self.length.div_ceil(BLOCK_BYTES) as usize, None);
+        for extent in extents {
+            self.checksums[(extent.offset / BLOCK_BYTES) as usize] = Some(extent.checksum);
         }
     }
 }
