@@ -305,14 +305,8 @@ impl Workspace {
             Some(entry) if !is_writing && entry.layer == Layer::Staged => {
                 forget_cached_content(&entry.path).map(|()| entry.path)?
             }
-            // A reader follows later writes to the job's own file, whenever that was published. A large one
-            // is read like an input, for which `readers` refuses them.
-            Some(entry)
-                if !is_writing
-                    && (self.is_large(entry.metadata.len()) || !self.is_own_output(&entry)?) =>
-            {
-                entry.path
-            }
+            // A reader follows later writes to the job's own file, whenever that was published.
+            Some(entry) if !(is_writing || self.needs_reader_copy(&entry)?) => entry.path,
             Some(entry) if !is_writing => {
                 self.record_access(name, Access::Logged)?;
                 match self.reply_with_copy(name, &entry, true, process_id) {
@@ -357,7 +351,7 @@ impl Workspace {
         flags: i32,
         process_id: u32,
     ) -> Result<Reply> {
-        check_unmapped(entry, process_id)?;
+        check_unmapped(self, entry, process_id)?;
         let keeps_content = flags & libc::O_TRUNC == 0;
         self.check_outside_directory(&name.get_parent().unwrap_or_default())?;
         match keeps_content {

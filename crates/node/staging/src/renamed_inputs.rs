@@ -14,7 +14,7 @@ use respare_output_client::open_files::{
     list_descriptors, list_file_mappings, strip_deleted_suffix,
 };
 use respare_publisher::directory::{list_directory, remove_file_if_present};
-use respare_publisher::error::{OutputError, Result};
+use respare_publisher::error::Result;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_types::Rank;
@@ -115,7 +115,7 @@ impl Workspace {
         if list_directory(&self.get_holders_path(name))?.iter().all(is_compared) {
             return Ok(());
         }
-        Err(OutputError::Unprotected(format!(
+        Err(self.report_missed_write(format!(
             "a rank has held or mapped an input that the job has renamed to \"{name}\", and would not \
              see how that file has changed since; unmap and close it before the rename"
         )))

@@ -390,7 +390,10 @@ impl Server {
                     self.code_files.save_list(&self.directory)?;
                 }
                 self.file_locks.record_seal(epoch, is_final);
-                timeline.request_seal(epoch, is_final, &mut self.clients)?;
+                match timeline.request_seal(epoch, is_final, &mut self.clients) {
+                    result @ Err(OutputError::Outdated(_)) => self.report_round_failure(result),
+                    result => result?,
+                }
             }
             (Command::Discard { epoch }, Some(timeline)) => timeline.abort_seal(epoch),
             (Command::FinishCopies { generation, parts }, Some(timeline))

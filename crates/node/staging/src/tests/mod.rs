@@ -2,6 +2,7 @@
 
 mod holes;
 mod inode_history;
+mod large_files;
 mod other_writers;
 mod publishing;
 mod rounds;

@@ -29,7 +29,7 @@ pub fn crash() -> Result<()> {
 }
 
 /// Pauses a publisher of the next-to-last epoch at each fault point in turn, while `take_over` runs.
-fn pause_at_every_point(
+pub fn pause_at_every_point(
     script: &Script,
     take_over: impl Fn(&Scenario) + Copy + 'static,
     check: impl Fn(&Scenario),
@@ -52,34 +52,44 @@ fn pause_at_every_point(
     }
 }
 
+/// Seals `script` twice, and publishes after the epochs whose bit in `lag_mask` is 0.
+pub fn check_each_epoch(script: &Script, lag_mask: u8) {
+    let mut scenario = Scenario::create();
+    for (index, edits) in script.iter().chain(script).enumerate() {
+        scenario.seal_edits(edits);
+        if lag_mask.rotate_right(index as u32) & 1 == 0 {
+            scenario.publish_last().unwrap();
+            scenario.assert_all_published();
+            scenario.note_all_published();
+        }
+    }
+}
+
+/// Crashes a publisher at each fault point in turn, and its successor at `second_point`.
+pub fn check_two_crashes(script: &Script, second_point: usize) {
+    for point_index in 0.. {
+        let scenario = Scenario::seal_script(script);
+        let first_result = run_with_fault(point_index, crash, || scenario.publish_last());
+        run_with_fault(second_point, crash, || scenario.publish_last());
+        scenario.publish_last().unwrap();
+        scenario.assert_all_published();
+        assert!(list_directory(&scenario.directory.get_sealed_path()).unwrap().is_empty());
+        let Some(first_result) = first_result else { break };
+        assert!(first_result.is_err());
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 32, failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
     fn published_files_match_model_after_each_epoch(script in generate_script(), lag_mask: u8) {
-        let mut scenario = Scenario::create();
-        for (index, edits) in script.iter().chain(&script).enumerate() {
-            scenario.seal_edits(edits);
-            if lag_mask.rotate_right(index as u32) & 1 == 0 {
-                scenario.publish_last().unwrap();
-                scenario.assert_all_published();
-                scenario.note_all_published();
-            }
-        }
+        check_each_epoch(&script, lag_mask);
     }
 
     #[test]
     fn successor_completes_after_two_crashes(script in generate_script(), second_point in 0..24usize) {
-        for point_index in 0.. {
-            let scenario = Scenario::seal_script(&script);
-            let first_result = run_with_fault(point_index, crash, || scenario.publish_last());
-            run_with_fault(second_point, crash, || scenario.publish_last());
-            scenario.publish_last().unwrap();
-            scenario.assert_all_published();
-            prop_assert!(list_directory(&scenario.directory.get_sealed_path()).unwrap().is_empty());
-            let Some(first_result) = first_result else { break };
-            prop_assert!(first_result.is_err());
-        }
+        check_two_crashes(&script, second_point);
     }
 
     #[test]
@@ -278,8 +288,11 @@ fn link_in_output_directory_is_not_followed() {
 #[test]
 fn change_in_a_file_read_by_several_threads_is_found() {
     let length = 700 * BLOCK_BYTES as usize;
-    let edits = [Edit::Create { length }, Edit::Update { offset: length - 70_000, length: 1 }];
-    let scenario = Scenario::seal_script(&edits.map(|edit| vec![(1, edit)]).into());
+    let mut scenario = Scenario::seal_script(&vec![vec![(1, Edit::Create { length })]]);
+    // Such a file has no checksums, so it is compared with its published version.
+    scenario.publish_last().unwrap();
+    scenario.note_all_published();
+    scenario.seal_edits(&[(1, Edit::Update { offset: length - 70_000, length: 1 })]);
     assert!(matches!(scenario.records[1].batches[1].changes[0].kind, ChangeKind::Patch { .. }));
     scenario.publish_last().unwrap();
     scenario.assert_all_published();

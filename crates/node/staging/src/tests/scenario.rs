@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use proptest::prelude::*;
+use proptest::sample::Index;
 use respare_output_client::OutputMode;
 use respare_output_client::protocol::{PathCall, ProgramPath, Reply};
 use respare_publisher::directory::{HIDDEN_DIRECTORY, OutputDirectory, list_directory};
@@ -27,6 +28,7 @@ use tempfile::TempDir;
 
 use crate::rounds::{Usage, Usages};
 use crate::sealer::Sealer;
+use crate::spread_copies::{CopyShare, CopyTask, Receipts};
 use crate::workspace::{Access, Workspace};
 
 const NAMES: [&str; 4] = ["published", "other", "sub/first", "sub/deep/second"];
@@ -69,6 +71,15 @@ pub enum Edit {
     Rename {
         target_index: usize,
     },
+    /// Fills `length` bytes from the start with `value`, through a descriptor without a log, and closes it.
+    Fill {
+        value: u8,
+        length: usize,
+    },
+    /// Makes every file large from now on.
+    LowerThreshold,
+    /// Makes this epoch's seal that of a job whose ranks have exited.
+    ExitRanks,
 }
 
 /// For each epoch, the edits with the index of the name that each changes.
@@ -87,6 +98,25 @@ pub fn generate_script() -> impl Strategy<Value = Script> {
     ];
     let name_index = prop_oneof![Just(0), 0..NAMES.len()];
     prop::collection::vec(prop::collection::vec((name_index, edit), 0..4), 2..6)
+}
+
+/// Like [`generate_script`], with files that count as large, and with bytes that return to earlier values.
+pub fn generate_large_script() -> impl Strategy<Value = Script> {
+    let edit = prop_oneof![
+        3 => (0xed..=0xeeu8, BLOCK..5 * BLOCK).prop_map(|(value, length)| Edit::Fill { value, length }),
+        2 => (0..2usize).prop_map(|target_index| Edit::Rename { target_index }),
+        1 => (0..5 * BLOCK).prop_map(|length| Edit::Rewrite { length }),
+        1 => Just(Edit::ExitRanks),
+    ];
+    let additions = prop::collection::vec((any::<Index>(), any::<Index>(), 0..2usize, edit), 0..8);
+    (generate_script(), additions).prop_map(|(mut script, additions)| {
+        for (epoch_index, edit_index, name_index, edit) in additions {
+            let edits = epoch_index.get_mut(&mut script);
+            edits.insert(edit_index.index(edits.len() + 1), (name_index, edit));
+        }
+        script[0].insert(0, (0, Edit::LowerThreshold));
+        script
+    })
 }
 
 pub struct Scenario {
@@ -147,7 +177,11 @@ impl Scenario {
         self.workspace.segment_states.clear();
         let journal = self.workspace.finish_histories().unwrap();
         self.sealer.evict_files(&self.workspace, &usages, self.published_epoch).unwrap();
-        let changes = self.sealer.seal_names(&self.workspace, &usages, epoch).unwrap();
+        let mut changes = self.sealer.seal_names(&self.workspace, &usages, epoch).unwrap();
+        self.sealer.is_final = false;
+        let tasks = self.sealer.list_tasks(&self.workspace, &changes);
+        let mut receipts = copy_shares(&self.workspace, &tasks, &[2, 0, 1]);
+        self.sealer.finish_tasks(&self.workspace, &mut changes, &mut receipts).unwrap();
 
         let log = self.model.entry(LOG_NAME.into()).or_default();
         let (offset, bytes) = (log.len() as u64, format!("epoch {epoch}\n").into_bytes());
@@ -262,7 +296,21 @@ impl Scenario {
                 file.set_modified(UNIX_EPOCH + Duration::from_secs(self.call)).unwrap();
                 self.workspace.accesses.insert(OutputName::parse(name).unwrap(), Access::Write);
             }
+            Edit::Fill { value, length } if exists => {
+                let file = open_existing(&mut self.workspace, locate(name), 0);
+                file.write_all_at(&vec![value; length], 0).unwrap();
+                let content = self.model.entry(name.into()).or_default();
+                content.resize(content.len().max(length), 0);
+                content[..length].fill(value);
+                let name = OutputName::parse(name).unwrap();
+                self.workspace.histories.current_stamp = None;
+                self.workspace.record_close(&self.workspace.get_staged_path(&name)).unwrap();
+                self.workspace.accesses.insert(name, Access::Write);
+            }
+            Edit::LowerThreshold => self.workspace.max_small_bytes = 0,
+            Edit::ExitRanks => self.sealer.is_final = true,
             Edit::Truncate { .. }
+            | Edit::Fill { .. }
             | Edit::Logged { .. }
             | Edit::Rewrite { .. }
             | Edit::Zero { .. } => {}
@@ -357,6 +405,16 @@ impl Scenario {
             assert!(*content == expected[name], "{name:?} has the wrong content");
         }
     }
+}
+
+/// Lets those of three workers with `worker_indexes` copy their shares of `tasks`.
+pub fn copy_shares(workspace: &Workspace, tasks: &[CopyTask], worker_indexes: &[u32]) -> Receipts {
+    let token = Arc::default();
+    let copy_share = |&index: &u32| {
+        let share = CopyShare::new(workspace, tasks.to_vec(), index, 3);
+        share.copy_blocks(&Arc::downgrade(&token)).unwrap().into_values().flatten()
+    };
+    Receipts::new(worker_indexes.iter().flat_map(copy_share))
 }
 
 fn serve_call(workspace: &mut Workspace, call: &PathCall) -> error::Result<Reply> {

@@ -1,0 +1,25 @@
+"""Lets a rank hold a large published output open for reading at a checkpoint, before another rank writes it."""
+import pathlib
+import sys
+
+from harness import Job
+from verdict import compare_values, exit_with_result, require_precondition
+
+build_directory, work_directory, model = sys.argv[1:]
+for variant in ("close", "hold"):
+    history = pathlib.Path(work_directory, variant, "history")
+    job = Job(build_directory, history.parent, ["--ranks", 2, "--checkpoint-interval", "100ms", "--failure-timeout", "10s"],
+              [model, variant], timeout=60, is_in_place=True, gate_steps=[3, 8, 15])
+    require_precondition(job.wait_until(lambda: history.exists() and history.stat().st_nlink == 1), "the history is not published")
+    job.open_gates(3)
+    require_precondition(job.wait_until(lambda: "the reader is open" in job.stderr_path.read_text()), "the history is not opened")
+    epoch_count = len(job.read_events("epoch_saved"))
+    require_precondition(job.wait_until(lambda: len(job.read_events("epoch_saved")) > epoch_count + 1), "no further epoch is saved")
+    compare_values(f"{variant}: working copies of the reader", [], list(history.parent.glob(".respare/**/files/history")))
+    job.open_gates(8)
+    job.wait_until(lambda: history.read_bytes()[:1] == b"b")
+    compare_values(f"{variant}: status", 0, job.wait_for_exit())
+    compare_values(f"{variant}: stdout", "b\n", job.stdout_path.read_text())
+    compare_values(f"{variant}: first byte", b"b", history.read_bytes()[:1])
+    compare_values(f"{variant}: rollbacks", 1, len(job.read_events("recovery_completed")))
+exit_with_result()
