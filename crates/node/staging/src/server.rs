@@ -26,6 +26,7 @@ use respare_publisher::{StdoutSink, format_tail};
 use respare_rank_ipc::Lease;
 use respare_types::event::Outcome;
 use respare_types::ranks::{GenerationPlan, RankFailureKind};
+use respare_types::writes::WriteProbe;
 use respare_types::{Epoch, Generation, Rank};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
@@ -54,6 +55,7 @@ use crate::temporary::find_temporary_path;
 use crate::timeline::{Clients, Timeline};
 use crate::undo_log::UndoLog;
 use crate::workspace::Workspace;
+use crate::write_monitor::WriteMonitor;
 
 /// The most stdout that a node keeps in memory between two seals.
 const MAX_UNSEALED_BYTES: usize = 8 << 30;
@@ -85,6 +87,8 @@ pub enum Command {
     FinishSealing(Result<OutputEvent>),
     FinishCopies { generation: Generation, parts: Result<CopiedParts> },
     CompleteAllgather { generation: Generation, results: Vec<Vec<u8>> },
+    ProbeWrites(WriteProbe),
+    ForwardEvent(OutputEvent),
     RequestEpoch,
     ReportPublicationError(String),
     ReportPanic,
@@ -108,6 +112,7 @@ pub struct Server {
     file_locks: LockTable,
     other_jobs: OtherJobs,
     new_names: NewNames,
+    write_monitor: WriteMonitor,
     lease: Arc<Lease>,
     /// The requests that are not answered yet; each blocks one thread of a rank.
     calls: Vec<Call>,
@@ -147,6 +152,7 @@ impl Server {
             file_locks: LockTable::default(),
             other_jobs: OtherJobs::default(),
             new_names: NewNames::default(),
+            write_monitor: WriteMonitor::default(),
             lease: Arc::default(),
             calls: Vec::new(),
             lock_retry_delay: None,
@@ -188,6 +194,10 @@ impl Server {
             self.report_failure(result);
             self.timeline.iter().for_each(|it| self.other_jobs.remove_markers(&it.workspace));
             self.serve_calls();
+            self.write_monitor
+                .announce_file_use(&self.clients)
+                .into_iter()
+                .for_each(&self.on_event);
         }
     }
 
@@ -295,6 +305,7 @@ impl Server {
                 let timeline = self.timeline.insert(Timeline::new(&plan, ranks, workspace));
                 self.has_round_failed = false;
                 self.new_names = NewNames::default();
+                self.write_monitor = WriteMonitor::new(plan.generation);
                 self.remote_stagings = self.directory.list_remote_stagings()?;
                 let sender = self.sender.clone();
                 self.other_jobs = OtherJobs::start(&timeline.workspace, move || {
@@ -349,6 +360,10 @@ impl Server {
             (Command::AddSpoolDirectory(path), _) => self.unstaged_directories.add_spool(path),
             (Command::SetLease(lease), _) => self.lease = lease,
             (Command::SetCodeFiles(code_files), _) => self.code_files = code_files?,
+            (Command::ProbeWrites(probe), _) => {
+                self.write_monitor.answer_probe(probe, &self.clients, &self.directory, &self.sender)
+            }
+            (Command::ForwardEvent(event), _) => (self.on_event)(event),
             (Command::RequestEpoch, _) => (self.on_event)(OutputEvent::EpochRequested),
             (Command::ReportPublicationError(error), _) => {
                 (self.on_event)(OutputEvent::PublicationFailed(error))
@@ -390,6 +405,7 @@ impl Server {
                     self.code_files.save_list(&self.directory)?;
                 }
                 self.file_locks.record_seal(epoch, is_final);
+                self.write_monitor.record_seal();
                 match timeline.request_seal(epoch, is_final, &mut self.clients) {
                     result @ Err(OutputError::Outdated(_)) => self.report_round_failure(result),
                     result => result?,
