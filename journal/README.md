@@ -120,6 +120,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 
 ## Output: publication and stdout
 
+- [Large files are linked, not read, and copied by all workers](large-files.md)
 - [Postponing the cut during a large write](postponed-cut.md)
 - [Publishing in the program's order](publication-order.md)
 - [Publishing where the program wrote, however it ends](publishing-in-place.md)

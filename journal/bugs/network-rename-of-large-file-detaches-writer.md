@@ -14,8 +14,10 @@ Only a file whose content one node has compared is linked to its new name, and t
 
 ## Fix
 
-Open. Without the limits of 16 MiB and 256 MiB, the case passes; that was built and run. Its time on a network
-file system was not measured. It was undone: one node would then read the restarts of all
+The working copy of a renamed large file is a link of the published one, so the new name gets that inode without a
+comparison; see [the design](../large-files.md). An epoch that renames over 256 MiB of smaller files still detaches a writer.
+
+An earlier fix dropped the limits of 16 MiB and 256 MiB. It was undone: one node would then read the restarts of all
 ranks in each epoch, since a network file system never rules out a writer.
 
 ## Cost
@@ -24,4 +26,4 @@ None.
 
 ## Test
 
-The case `network-rename-of-large-file-detaches-writer`, which is expected to fail.
+The case `network-rename-of-large-file-detaches-writer`.

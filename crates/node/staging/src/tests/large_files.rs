@@ -56,19 +56,6 @@ proptest! {
     }
 }
 
-#[test]
-fn tmp_probe() {
-    let script = vec![
-        vec![(0, Edit::Create { length: 0 })],
-        vec![(0, Edit::Append { length: 9 }), (0, Edit::Rename { target_index: 1 })],
-        vec![(1, Edit::Rename { target_index: 0 })],
-    ];
-    let scenario = Scenario::seal_script(&script);
-    run_with_fault(0, crash, || scenario.publish_last());
-    complete_last_publication(&scenario.directory.root).unwrap();
-    scenario.assert_files_published();
-}
-
 fn get_last_kind(scenario: &Scenario) -> &ChangeKind {
     &scenario.records.last().unwrap().batches.last().unwrap().changes[0].kind
 }
