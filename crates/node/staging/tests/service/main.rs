@@ -64,7 +64,10 @@ impl Node {
         let on_event = move |event| {
             thread
                 .get_or_init(|| fs::read_link("/proc/thread-self").unwrap().display().to_string());
-            drop(sender.send(event));
+            // No coordinator asks for further samples.
+            if !matches!(event, OutputEvent::WritesSampled { .. }) {
+                drop(sender.send(event));
+            }
         };
         let service = OutputService::spawn(config, on_event).unwrap();
         Self { service, job_id, events, launch_directory, output_directory, output_thread }
