@@ -16,7 +16,7 @@ The write log ends with its rank, so the last seal compared each open file whole
 ## Fix
 
 The last seal links a large file instead of comparing it; see [the design](../large-files.md). A file with several hard links, another
-user's file, and on a network file system one that was opened with `O_APPEND`, are still compared.
+user's file, and one that was opened with `O_APPEND`, are still compared.
 
 ## Cost
 

@@ -491,7 +491,8 @@ impl Sealer {
             && has_writer(&entry.path) != Some(true)
             && match previous.as_ref().filter(|_| !history.is_replaced) {
                 Some(previous) => {
-                    may_replace_unread(workspace, name, entry, previous, is_appended)?
+                    // Other processes append to a log too, or rotate it.
+                    !is_appended && may_replace_unread(workspace, name, entry, previous)?
                 }
                 None => true,
             };
@@ -559,7 +560,6 @@ fn may_replace_unread(
     name: &OutputName,
     entry: &Entry,
     previous: &FileVersion,
-    is_appended: bool,
 ) -> Result<bool> {
     let Some(published) = workspace.find_published(name)? else {
         return Ok(!workspace.is_origin_published(name)?);
@@ -568,11 +568,8 @@ fn may_replace_unread(
         let modified = previous.attributes.modified.unwrap_or_default();
         Revision { length: previous.length, modified, is_own: false }.matches(metadata)
     };
-    // The publisher keeps the inode for a writer that it finds. A network file system reveals none.
-    let may_have_hidden_writer = is_appended && has_writer(&published.path).is_none();
-    Ok(!may_have_hidden_writer
-            && published.metadata.nlink() == 1
-            && published.metadata.uid() == entry.metadata.uid()
+    Ok(published.metadata.nlink() == 1
+        && published.metadata.uid() == entry.metadata.uid()
             // Another process has edited the file, which is a conflict only if the program has too.
             && (has_version(&published) || !workspace.is_origin_published(name)?)
             // Fortran opens its inputs for writing.

@@ -524,3 +524,23 @@ fn line_that_is_appended_before_the_publication_of_a_rename_is_kept() {
     assert_eq!(node.read_output("old"), "own\nother\n");
     assert!(!node.output_directory.join("log").exists());
 }
+
+/// The threshold is read once per process.
+#[test]
+fn calls_on_large_files_are_published_in_order() {
+    let names = [
+        "order::random_calls_are_published_in_order",
+        "order::restart_cycles_of_one_epoch_are_published_in_order",
+        "order::writes_to_open_files_are_ordered_against_markers",
+        "order::published_files_have_one_link_once_their_marker_appears",
+        "overlay::modes_and_times_are_published",
+    ];
+    let output = std::process::Command::new(std::env::current_exe().unwrap())
+        .env("RESPARE_TEST_MAX_SMALL_FILE_BYTES", "0")
+        .arg("--exact")
+        .args(names)
+        .output()
+        .unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(report.contains(&format!("ok. {} passed", names.len())), "{report}");
+}
