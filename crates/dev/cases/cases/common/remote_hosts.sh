@@ -4,6 +4,7 @@ if [ -z "${IS_IN_HOST_NAMESPACES:-}" ]; then
     IS_IN_HOST_NAMESPACES=1 exec timeout --signal=KILL 200 \
         unshare --pid --net --uts --ipc --fork --mount-proc --kill-child bash -c 'bash "$@"; exit $?' bash "$0" "$@"
 fi
+source "$(dirname "${BASH_SOURCE[0]}")/expectations.sh"
 
 # start_hosts HOST_COUNT: the hosts are n0, n1 and so on. Each has its own address, host name, processes and /dev/shm.
 start_hosts() {
@@ -29,16 +30,17 @@ start_hosts() {
     write_stand_ins
 }
 
+# write_command NAME: stdin has the script.
+write_command() { { echo '#!/bin/bash'; cat; } | install /dev/stdin "$host_directory/bin/$1"; }
+
 # As with the real commands, the remote process gets no variable, directory, umask or stdin, and outlives the command.
 # pbs_tmrsh uses no shell, discards its task's output, and like ssh never returns if the host loses power.
 write_stand_ins() {
-    cat > "$host_directory/bin/on-host" <<'SCRIPT'
-#!/bin/bash
+    write_command on-host <<'SCRIPT'
 exec nsenter --net="/run/netns/$1" unshare --uts --ipc --mount \
     sh -ec 'hostname "$0"; mount -t tmpfs tmpfs /dev/shm; exec "$@"' "$@"
 SCRIPT
-    cat > "$host_directory/bin/pbs_tmrsh" <<SCRIPT
-#!/bin/bash
+    write_command pbs_tmrsh <<SCRIPT
 [ ! -e "$host_directory/refusing-\$1" ] || { echo "\$1 refuses the connection" >&2; exit 255; }
 cd / && umask 077
 [ -e "$host_directory/down-\$1" ] ||
@@ -47,14 +49,12 @@ status=\$?
 [ ! -e "$host_directory/down-\$1" ] || exec sleep infinity
 exit \$status
 SCRIPT
-    cat > "$host_directory/bin/ssh" <<'SCRIPT'
-#!/bin/bash
+    write_command ssh <<'SCRIPT'
 while [ "$1" = -o ]; do shift 2; done
 echo "Welcome to $1"
 exec pbs_tmrsh "$1" sh -c "${*:2}"
 SCRIPT
-    printf '#!/bin/sh\ncat "%s"\n' "$host_directory/job-attributes" > "$host_directory/bin/qstat"
-    chmod +x "$host_directory"/bin/*
+    write_command qstat <<< "cat '$host_directory/job-attributes'"
 }
 
 # enter_pbs_job HOST_COUNT ATTRIBUTE_LINE...: the job has 2 slots on each of the first hosts, and starts now.
@@ -85,18 +85,4 @@ import json, sys
 events = [json.loads(line) for line in open(sys.argv[1]) if line.endswith("\n")]
 hosts = {event["node"]: event["host"] for event in events if event["event"] == "host_identified"}
 print(max(hosts[event["node"]] for event in events if event["event"] == "rank_started"))' "$1"
-}
-
-# expect_equal LABEL ACTUAL EXPECTED
-expect_equal() {
-    [ "$2" != "$3" ] || return 0
-    printf '%s: WRONG: %s, expected %s\n' "$1" "$2" "$3"
-    failure_count=$((failure_count + 1))
-}
-
-# expect_refusal TEXT COMMAND...: the command must exit with status 2, and print TEXT.
-expect_refusal() {
-    local status=0 message
-    message=$("${@:2}" 2>&1 < /dev/null) || status=$?
-    [[ $status = 2 && $message == *"$1"* ]] || expect_equal "${*:2}" "status $status: $message" "status 2: $1"
 }

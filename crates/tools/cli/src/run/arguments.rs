@@ -5,8 +5,10 @@ use clap::ArgMatches;
 use clap::parser::ValueSource;
 use respare_types::Layout;
 
+use super::run_id::Attempt;
 use super::scheduler::BatchJob;
 use crate::agent::NodeOptions;
+use crate::binding::Binding;
 use crate::options::JobOptions;
 
 #[derive(clap::Args)]
@@ -20,7 +22,7 @@ pub struct RunArguments {
     pub(super) join: bool,
     /// Move the job that runs in the current directory or in --output-directory to this command's nodes.
     /// Without such a job, exit with status 69.
-    #[arg(long, conflicts_with = "join")]
+    #[arg(long, conflicts_with_all = ["join", "run_id"])]
     pub(super) take_over: bool,
     /// Start a new spare for each dead node, as a repair would.
     #[arg(long)]
@@ -28,6 +30,9 @@ pub struct RunArguments {
     /// Put every N consecutive nodes into one failure domain. A replacement takes the dead node's.
     #[arg(long, value_name = "N")]
     pub(super) nodes_per_domain: Option<std::num::NonZeroU32>,
+    /// The start of a `--run-id` that this command has claimed.
+    #[arg(skip)]
+    pub(super) attempt: Option<Attempt>,
     #[command(flatten)]
     pub(super) job: JobOptions,
     #[command(flatten, next_help_heading = "On several hosts")]
@@ -57,7 +62,11 @@ impl RunArguments {
             !self.node.spares_on_demand,
             "--spares-on-demand needs a Slurm allocation of several nodes; on one host, use --replace-nodes"
         );
-        if let Some(id) = HOST_OPTIONS.iter().find(|id| is_option_given(matches, id)) {
+        // Ranks on one host are never bound.
+        let is_honoured = |id| id == "bind" && self.node.bind == Binding::None;
+        if let Some(id) =
+            HOST_OPTIONS.iter().find(|&&id| is_option_given(matches, id) && !is_honoured(id))
+        {
             bail!(
                 "--{} needs a Slurm allocation of several nodes, another source of hosts, or `respare agent`",
                 id.replace('_', "-")
