@@ -97,6 +97,8 @@ pub enum Mark {
     MemberRelocated,
     EpochPostponed,
     LongTransferCompleted,
+    MessageDelayedByPayload,
+    SlowTransferNodeReplaced,
     SaveAbandonedAtProgramEnd,
     /// An open bug; see journal/bugs/write-errors-of-site-fence-healthy-worker.md.
     HealthyWriterReplaced,

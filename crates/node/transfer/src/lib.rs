@@ -42,7 +42,9 @@ mod slow_source;
 mod stream;
 mod survey;
 mod traffic_meter;
+mod verified_bytes;
 mod wire;
 
 pub use clock::JobClock;
 pub use engine::{TransferConfig, TransferEngine};
+pub use verified_bytes::VerifiedBytes;
