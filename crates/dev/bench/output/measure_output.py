@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from job_runs import run_plain, run_protected
-from modelled_site import Site, create_bridge, run_shell
+from modelled_site import Site, configure_host_network, run_shell
 
 Parameters = dict[str, int | float | str]
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
@@ -85,7 +85,7 @@ def prepare_work_directory(respare: Path, libraries: list[str]) -> Path:
     run_shell(f"mount -t tmpfs tmpfs {work_directory}")
     shutil.copy(respare, work_directory / "respare")
     build_programs(work_directory, libraries)
-    create_bridge()
+    configure_host_network()
     run_shell("mount -t tmpfs tmpfs /dev/shm")
     os.environ["OMPI_MCA_mpi_yield_when_idle"] = "1"
     return work_directory

@@ -94,7 +94,8 @@ class FileSystem:
         shutil.rmtree(self.backing)
 
 
-def create_bridge() -> None:
+def configure_host_network() -> None:
+    """Gives mpiexec an interface other than `lo`."""
     run_shell("""mount -t sysfs sysfs /sys; hostname localhost; ip link set lo up
         ip link add bridge0 up type bridge; ip address add 10.77.0.254/24 dev bridge0""")
 
@@ -126,7 +127,7 @@ def start_node(directory: Path, index: int, mount: Path, command: Command,
         stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=stderr)
     assert process.stdout
     process.stdout.readline()
-    run_shell(f"ip link add {directory.name}p{index} master bridge0 up type veth "
+    run_shell(f"ip link add {directory.name}p{index} master {directory.name} up type veth "
               f"peer name eth0 netns {process.pid}")
     return process
 
@@ -135,6 +136,8 @@ def start_nodes(directory: Path, file_system: FileSystem,
                 command: Command) -> "list[subprocess.Popen[bytes]]":
     """Runs `command` on one node per client, with stderr in `directory`."""
     (directory / "launch").mkdir()
+    # The namespaces of an earlier run can outlive it, and have the same addresses.
+    run_shell(f"ip link add {directory.name} up type bridge")
     # All network namespaces of a host share the limit on dynamic neighbor entries.
     (directory / "neighbors").write_text("".join(
         f"neighbor replace {get_ip_address(index)} lladdr {get_mac_address(index)} dev eth0 "
