@@ -145,6 +145,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [PBS and host files](pbs-and-host-files.md)
 - [The command lines of mpiexec and srun](drop-in-launcher.md)
 - [Repeating a command with `--run-id`](run-id.md)
+- [Seeing a running model](running-model.md)
 - [Moving a job to the next allocation](take-over.md)
 - [The end of a launch](launch-end-design.md)
 - [Who records the end of a job](job-ending.md)

@@ -71,7 +71,7 @@ pub enum Event {
     JobStarted,
     /// The ranks have ended, and no epoch but the one at their start was saved.
     NoWorkSaved,
-    /// The stop flag is set, without a signal.
+    /// The stop flag is set without a signal, and the program may be able to read it.
     StopRequested,
     /// The ranks get the signal with this number.
     SignalForwarded {

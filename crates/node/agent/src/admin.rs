@@ -19,6 +19,8 @@ pub enum AdminRequest {
     CancelLaunch(LaunchId),
     /// The agent first stores the job's versions of the code files that have been replaced.
     Program,
+    /// A worker asks for an epoch that opens after this request.
+    Checkpoint,
 }
 
 impl AdminRequest {
@@ -28,7 +30,7 @@ impl AdminRequest {
             Self::Stop => state.stop_requested,
             Self::Signal(signal) => state.has_signal(signal),
             Self::CancelLaunch(launch) => !state.is_launch_waiting(*launch),
-            Self::Status | Self::Program | Self::Drain(_) => false,
+            Self::Status | Self::Program | Self::Checkpoint | Self::Drain(_) => false,
         }
     }
 }
@@ -40,6 +42,8 @@ pub struct AdminResponse {
     pub state: Option<JobState>,
     pub leader: Option<Peer>,
     pub wait: Option<Wait>,
+    /// The last epoch of which this worker has published its part.
+    pub published: Option<respare_types::Epoch>,
     /// `AgentConfig::program_description`, for `AdminRequest::Program`.
     pub program: Vec<u8>,
 }

@@ -374,6 +374,7 @@ impl EventLoop<'_> {
                 let state = self.node.get_state();
                 input = match request {
                     AdminRequest::Status | AdminRequest::Program => None,
+                    AdminRequest::Checkpoint => Some(Input::Rank(RankEvent::EpochRequested)),
                     AdminRequest::Stop => Some(Input::Request(Request::Stop)),
                     AdminRequest::Signal(signal) => Some(Input::Request(Request::Signal(signal))),
                     AdminRequest::CancelLaunch(launch) => {
@@ -386,8 +387,13 @@ impl EventLoop<'_> {
                 };
                 let wait = self.history.wait_monitor.find_wait(self.config, &self.node);
                 let leader = self.node.get_leader();
-                let mut response =
-                    AdminResponse { state: state.cloned(), leader, wait, program: Vec::new() };
+                let mut response = AdminResponse {
+                    state: state.cloned(),
+                    leader,
+                    wait,
+                    published: self.node.get_published_epoch(),
+                    program: Vec::new(),
+                };
                 match state
                     .filter(|state| request == AdminRequest::Program && state.saved.is_some())
                 {

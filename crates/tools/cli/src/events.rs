@@ -1,5 +1,6 @@
 //! Writes events to the event log, and the important ones as progress lines to stderr.
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{ErrorKind, Write};
@@ -12,7 +13,9 @@ use respare_publisher::error::{is_disk_full, is_outage_error};
 use respare_publisher::nfs::is_on_nfs;
 use respare_publisher::shared_log::append_exclusively;
 use respare_types::event::{Event, EventRecord, Role};
-use respare_types::{Epoch, JobId};
+use respare_types::{Epoch, JobId, NodeId};
+
+use crate::run::JobHistory;
 
 /// Saved epochs are shown at most this often.
 const EPOCH_PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -32,6 +35,9 @@ pub struct EventWriter {
     pub saved_epoch: Option<Epoch>,
     /// Present while more events are about to follow.
     deferred_lines: Option<String>,
+    hosts: BTreeMap<NodeId, String>,
+    /// Present in `respare run`, which gets all events of its job.
+    pub history: Option<JobHistory>,
 }
 
 impl EventWriter {
@@ -63,6 +69,8 @@ impl EventWriter {
             has_started: false,
             saved_epoch: None,
             deferred_lines: None,
+            hosts: BTreeMap::new(),
+            history: None,
         })
     }
 
@@ -84,17 +92,34 @@ impl EventWriter {
     }
 
     pub fn write_event(&mut self, record: &EventRecord) {
-        if let Event::EpochSaved { epoch, .. } = record.event {
-            self.saved_epoch = self.saved_epoch.max(Some(epoch));
+        self.log_event(record);
+        self.print_progress(&record.event);
+    }
+
+    /// Like [`Self::write_event`], without the progress line.
+    pub fn log_event(&mut self, record: &EventRecord) {
+        match &record.event {
+            Event::EpochSaved { epoch, .. } => {
+                self.saved_epoch = self.saved_epoch.max(Some(*epoch))
+            }
+            Event::HostIdentified { node, host } => _ = self.hosts.insert(*node, host.clone()),
+            _ => {}
         }
+        self.history.iter_mut().for_each(|history| history.add_record(record));
         let line = serde_json::to_string(record).expect("an event is serializable") + "\n";
         match &mut self.deferred_lines {
             Some(lines) => *lines += &line,
             None => self.append_line(&line),
         }
-        if self.update_visibility(&record.event)
-            && let Some(progress) = describe_event(&record.event)
+    }
+
+    fn print_progress(&mut self, event: &Event) {
+        if self.update_visibility(event)
+            && let Some(mut progress) = describe_event(event, &self.hosts)
         {
+            if let (Event::JobFinished { .. }, Some(history)) = (event, &mut self.history) {
+                progress.extend(history.describe_failures().map(|text| format!("; {text}")));
+            }
             crate::console::print_diagnostic(&format!(
                 "[{:7.2} s] {progress}",
                 self.started_at.elapsed().as_secs_f64()
@@ -176,7 +201,11 @@ pub fn format_rank_range(ranks: &[impl std::fmt::Display]) -> Option<String> {
 }
 
 /// Returns the progress line of `event`, if it has one.
-pub fn describe_event(event: &Event) -> Option<String> {
+pub fn describe_event(event: &Event, hosts: &BTreeMap<NodeId, String>) -> Option<String> {
+    let name_node = |node: &NodeId| match hosts.get(node) {
+        Some(host) => format!("node {node} on {host}"),
+        None => format!("node {node}"),
+    };
     Some(match event {
         Event::JobStarted => "all ranks are computing".to_owned(),
         Event::EpochSaved {
@@ -192,24 +221,24 @@ pub fn describe_event(event: &Event) -> Option<String> {
             format!("sending {} to the ranks", crate::signals::format_signal(*signal))
         }
         Event::CoordinatorElected { node } => {
-            format!("node {node} is the coordinator")
+            format!("{} is the coordinator", name_node(node))
         }
         Event::RoleAssigned { node, role, stripe, ranks } => {
             match (format_rank_range(ranks), stripe) {
                 (Some(range), _) if ranks.len() == 1 => {
-                    format!("node {node} takes over rank {range}")
+                    format!("{} takes over rank {range}", name_node(node))
                 }
-                (Some(range), _) => format!("node {node} takes over ranks {range}"),
+                (Some(range), _) => format!("{} takes over ranks {range}", name_node(node)),
                 (None, Some(stripe)) => {
-                    format!("node {node} becomes a {role} node of stripe {stripe}")
+                    format!("{} becomes a {role} node of stripe {stripe}", name_node(node))
                 }
-                (None, None) if *role == Role::Voter => format!("node {node} now only votes"),
-                (None, None) => format!("node {node} joined as a spare"),
+                (None, None) if *role == Role::Voter => format!("{} now only votes", name_node(node)),
+                (None, None) => format!("{} joined as a spare", name_node(node)),
             }
         }
-        Event::NodeFenced { node, reason } => format!("node {node} is fenced: {reason}"),
+        Event::NodeFenced { node, reason } => format!("{} is fenced: {reason}", name_node(node)),
         Event::ShardLost { node, stripe } => {
-            format!("node {node} lost its shard of stripe {stripe}; rebuilding it")
+            format!("{} lost its shard of stripe {stripe}; rebuilding it", name_node(node))
         }
         Event::RankLost { rank, reason } => format!("rank {rank} {reason}"),
         Event::RecoveryStarted { generation, epoch: Some(epoch), step: Some(step) } => {
@@ -231,7 +260,7 @@ pub fn describe_event(event: &Event) -> Option<String> {
         Event::SpareRequestFailed { request, reason } => {
             format!("WARNING: request {request} for a spare has failed: {reason}")
         }
-        Event::SlowNodeDetected { node, reason } => format!("draining node {node}: {reason}"),
+        Event::SlowNodeDetected { node, reason } => format!("draining {}: {reason}", name_node(node)),
         Event::OutageDetected { reason, timeout_seconds, .. } => {
             let limit = timeout_seconds.map(|seconds| format!("; the job stops if this outage lasts {seconds} s"));
             format!("WARNING: waiting for {reason}{}", limit.unwrap_or_default())
@@ -241,7 +270,7 @@ pub fn describe_event(event: &Event) -> Option<String> {
         Event::FinishCommandEnded { exit_status } if *exit_status != 0 => format!("WARNING: --on-finish has failed with status {exit_status}"),
         Event::OutageEnded { .. } => "the outage has ended".to_owned(),
         Event::AgentStopped { node, status, .. } => {
-            format!("node {node} stopped on its own: {status}")
+            format!("{} stopped on its own: {status}", name_node(node))
         }
         Event::JobFinished { status, .. } => format!("job finished: {status}"),
         _ => return None,

@@ -246,10 +246,26 @@ pub fn repeat_until_signal<T>(
     result?
 }
 
+fn find_foreign_job_directory() -> Option<PathBuf> {
+    let mut paths = fs::read_dir(HIDDEN_DIRECTORY).ok()?.flatten().map(|entry| entry.path());
+    paths.find(|path| {
+        fs::read_dir(path).is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
+    })
+}
+
 /// Returns the only one of the `paths` of running jobs.
 pub fn select_only_job(paths: &[PathBuf]) -> anyhow::Result<PathBuf> {
     match paths {
-        [] => bail!("no job is running in the current directory; give its --output-directory"),
+        [] => match find_foreign_job_directory() {
+            Some(path) => bail!(
+                "you have no running job in the current directory; {} belongs to another user, and only \
+                 that user can inspect its job",
+                path.display()
+            ),
+            None => {
+                bail!("no job is running in the current directory; give its --output-directory")
+            }
+        },
         [path] => Ok(path.clone()),
         paths => {
             let options =

@@ -227,6 +227,11 @@ impl LauncherLink {
         false
     }
 
+    /// Returns whether the launcher is known to have exited, so that it gets no queued message.
+    pub fn is_launcher_gone(&self) -> bool {
+        self.deliveries.is_closed()
+    }
+
     /// Never blocks. Returns the channel of the acknowledgement.
     pub fn queue_message(&self, message: &AgentMessage) -> blocking_mpsc::Receiver<()> {
         let bytes = &self.backlog.bytes;

@@ -67,8 +67,10 @@ enum Command {
     Plan(plan::PlanArguments),
     /// Show the state of a running job.
     Status(monitor::StatusArguments),
-    /// Follow the stdout of one rank of a running job, before it is saved.
+    /// Follow a file of a running job, or the stdout of one rank, before it is saved.
     Tail(monitor::TailArguments),
+    /// Save a checkpoint of a running job now, and wait until its files are published.
+    Checkpoint(monitor::CheckpointArguments),
     /// Print or serve the Prometheus metrics of a running job.
     Metrics(monitor::MetricsArguments),
     /// Move a node's work to a spare, with one restart of the ranks, so that it can be serviced.
@@ -211,7 +213,8 @@ fn run_command(matches: &clap::ArgMatches) -> anyhow::Result<ExitCode> {
         ),
         Command::Plan(arguments) => plan::print_plan(&arguments),
         Command::Status(arguments) => monitor::print_status(&arguments),
-        Command::Tail(arguments) => monitor::follow_stdout(&arguments),
+        Command::Tail(arguments) => monitor::follow_output(&arguments),
+        Command::Checkpoint(arguments) => monitor::request_checkpoint(&arguments),
         Command::Metrics(arguments) => monitor::serve_metrics(&arguments),
         Command::Drain(arguments) => monitor::drain_nodes(&arguments),
         Command::Stop(arguments) => monitor::request_stop(&arguments),

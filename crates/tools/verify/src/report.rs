@@ -186,6 +186,14 @@ impl Report {
         ] {
             self.add_findings(problem, heading, entries);
         }
+        let exclusions =
+            [&comparison.data_files, &comparison.logs].into_iter().flat_map(|it| &it.exclusions);
+        let options = exclusions
+            .filter_map(|(name, value)| Some(format!("{name}={}", shlex::try_quote(value).ok()?)));
+        self.add_list(
+            "If none of the output that differs between plain runs is a result, these options exclude it",
+            std::collections::BTreeSet::from_iter(options),
+        );
         self.add_ignored_parts(
             "Ignored, because timings and dates differ here between plain runs too",
             comparison.list_entries(|it| &it.varying),

@@ -368,6 +368,11 @@ impl<S: Clone> Node<S> {
         self.get_membership().is_some_and(|member| member.participant.has_stalled_ranks())
     }
 
+    /// Returns the last epoch of which this worker has published its part.
+    pub fn get_published_epoch(&self) -> Option<Epoch> {
+        self.get_membership()?.participant.published
+    }
+
     pub fn is_leader(&self) -> bool {
         self.get_membership().is_some_and(Membership::is_leader)
     }

@@ -199,7 +199,8 @@ impl JobState {
             }
             Entry::RequestStop => {
                 self.stop_requested = true;
-                events.push(Event::StopRequested);
+                let lacks_flag = self.saved.is_some_and(|saved| saved.statistics.lacks_stop_flag);
+                events.extend((!lacks_flag).then_some(Event::StopRequested));
             }
             Entry::Signal(signal) => self.record_signal(signal, events),
             Entry::End(ref outcome) => {

@@ -58,7 +58,7 @@ pub fn read_job_environment() -> Environment {
 }
 
 /// Canonicalizes the part of `path` that exists.
-fn resolve_path(path: &Path) -> Option<PathBuf> {
+pub fn resolve_path(path: &Path) -> Option<PathBuf> {
     let path = absolute(path).ok()?;
     path.ancestors()
         .find_map(|parent| Some(parent.canonicalize().ok()?.join(path.strip_prefix(parent).ok()?)))

@@ -33,7 +33,7 @@ use crate::stdout_writer::StdoutWriter;
 pub use arguments::{AgentArguments, NodeOptions};
 use discovery::{Endpoint, check_failure_options, print_warning};
 pub use ending::{RELEASE_SUBCOMMAND, ReleaseArguments, release_allocation};
-pub use joining::read_job_environment;
+pub use joining::{read_job_environment, resolve_path};
 use reporter::{DirectReporter, warn_on_error};
 
 pub const SRUN_SUBCOMMAND: &str = "srun-step";

@@ -112,7 +112,14 @@ impl Reporter for DirectReporter {
             crate::run::record_stop_request(&self.output_directory, job, &record.event);
         }
         if !is_delivered {
-            self.events.lock().expect("no writer panics").write_event(&record);
+            let mut events = self.events.lock().expect("no writer panics");
+            // A launcher that is only late prints the event to the same stderr.
+            match self.is_part_of_launch
+                && self.link.as_ref().is_some_and(|it| !it.is_launcher_gone())
+            {
+                true => events.log_event(&record),
+                false => events.write_event(&record),
+            }
         }
     }
 

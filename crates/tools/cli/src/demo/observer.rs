@@ -102,7 +102,7 @@ impl<'a> Observer<'a> {
             Event::JobFinished { .. } => false,
             _ => self.kill_time.is_some(),
         };
-        if is_shown && let Some(text) = describe_event(&record.event) {
+        if is_shown && let Some(text) = describe_event(&record.event, &Default::default()) {
             self.print_line(record.time, &text);
         }
     }

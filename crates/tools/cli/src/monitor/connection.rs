@@ -9,7 +9,7 @@ use anyhow::{Context, anyhow, ensure};
 use futures::future::select_ok;
 use futures::{FutureExt, StreamExt};
 use respare_agent::addresses::read_addresses;
-use respare_agent::admin::{AdminRequest, Wait, send_request};
+use respare_agent::admin::{AdminRequest, AdminResponse, Wait, send_request};
 use respare_agent::inspection::{HostDetails, fetch_host_details, fetch_recent_stdout};
 use respare_net::{ConnectError, Secret};
 use respare_protocol::JobState;
@@ -18,8 +18,9 @@ use respare_publisher::directory::OutputDirectory;
 use respare_publisher::has_job_ended;
 use respare_publisher::liveness::has_live_agents;
 use respare_publisher::recent_stdout::{StdoutCursor, StdoutExcerpt};
+use respare_scheduler::host_list::expand_host_list;
 use respare_slurm::orphans::list_batch_hosts;
-use respare_types::{JobId, NodeId, Peer, Rank};
+use respare_types::{Incarnation, JobId, NodeId, Peer, Rank};
 
 use crate::network::resolve_address;
 use crate::secret::read_secret;
@@ -39,7 +40,7 @@ pub struct JobLocation {
     #[arg(long, value_name = "DIR")]
     output_directory: Option<PathBuf>,
     /// Addresses of the job's agents, for a host that does not see the output directory.
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    #[arg(long, value_name = "HOST:PORT,...")]
     seeds: Vec<String>,
     /// The job's secret [default: DIR/.respare/secret].
     #[arg(long, value_name = "FILE")]
@@ -52,7 +53,7 @@ pub struct JobView {
     pub leader: Option<Peer>,
     pub wait: Option<Wait>,
     /// The directory of the job, unless it was found through `--seeds`.
-    directory: Option<PathBuf>,
+    pub directory: Option<PathBuf>,
     secret: Secret,
 }
 
@@ -103,6 +104,19 @@ impl JobView {
         });
         let answers = requests.buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
         Ok(create_runtime()?.block_on(answers.filter_map(std::future::ready).collect()))
+    }
+
+    /// Returns `None` unless `member` answers within `REQUEST_TIMEOUT`.
+    pub fn ask_member(
+        &self,
+        member: Incarnation,
+        request: AdminRequest,
+    ) -> anyhow::Result<Option<AdminResponse>> {
+        let Some(member) = self.state.members.get(&member) else { return Ok(None) };
+        Ok(create_runtime()?.block_on(async {
+            let response = send_request(&self.secret, member.peer.address, request);
+            tokio::time::timeout(REQUEST_TIMEOUT, response).await.ok()?.ok()
+        }))
     }
 
     /// Returns the answer of the first voter that completes `AdminRequest::Program` within `timeout`.
@@ -210,8 +224,7 @@ impl JobLocation {
                         directory.display()
                     )
                 })?,
-            false => self
-                .seeds
+            false => expand_host_list(&self.seeds.join(","))?
                 .iter()
                 .map(|seed| resolve_address("--seeds", seed, None))
                 .collect::<Result<_, _>>()?,

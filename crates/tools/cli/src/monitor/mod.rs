@@ -1,6 +1,8 @@
-//! The commands for a running job: `status`, `tail`, `metrics`, `drain` and `stop`.
+//! The commands for a running job: `status`, `tail`, `checkpoint`, `metrics`, `drain` and `stop`.
 
+mod checkpoint;
 mod connection;
+mod followed_file;
 mod http_server;
 mod metrics;
 mod status;
@@ -19,11 +21,12 @@ use respare_types::NodeId;
 use respare_types::signal::JobSignal;
 
 use crate::signals::{format_signal, parse_signal};
+pub use checkpoint::{CheckpointArguments, request_checkpoint};
 pub use connection::NoAnswer;
 pub use connection::{JobLocation, JobView};
 use metrics::format_metrics;
 use status::Status;
-pub use tail::{TailArguments, follow_stdout};
+pub use tail::{TailArguments, follow_output};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that takes longer is shown without the details of its host.

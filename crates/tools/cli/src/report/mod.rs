@@ -2,7 +2,7 @@
 
 mod campaign;
 mod page;
-mod timeline;
+pub mod timeline;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;

@@ -118,11 +118,10 @@ impl Timeline {
         let mut has_started = false;
         for EventRecord { event, time, .. } in records {
             let time = time - start_unix_seconds;
-            let mut description = crate::events::describe_event(event);
+            let description = crate::events::describe_event(event, &hosts);
             if let Event::NodeFenced { node, reason } = event
                 && let Some(host) = hosts.get(node)
             {
-                description = Some(format!("node {node} on {host} is fenced: {reason}"));
                 timeline.failed_hosts.extend((reason != "drained").then(|| host.clone()));
             }
             let mut failed_stripe = None;

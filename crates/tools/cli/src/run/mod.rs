@@ -4,6 +4,7 @@ mod arguments;
 mod batch_script;
 mod cleanup;
 mod host_launcher;
+mod job_history;
 mod last_write;
 mod launcher;
 mod launcher_step;
@@ -48,6 +49,7 @@ pub use batch_script::{TRACER_SUBCOMMAND, run_tracer};
 pub use cleanup::{
     CLEANUP_SUBCOMMAND, Cleanup, LAUNCH_VARIABLE, clean_up_after_launcher, kill_descendants,
 };
+pub use job_history::JobHistory;
 use launcher::Launcher;
 pub use launcher_step::{LAUNCHER_TASK_SUBCOMMAND, run_launcher_task};
 pub use local_agent::{LOCAL_AGENT_SUBCOMMAND, run_local_agent};
@@ -174,6 +176,7 @@ pub fn run_job(
     if take_over.is_none() {
         events.truncate_log()?;
     }
+    events.history = Some(JobHistory::default());
 
     // A reader that pauses must not stop the job, so stdout has its own thread.
     let (stdout_sender, stdout_updates) = mpsc::channel();
@@ -314,6 +317,16 @@ pub fn run_job(
         outcome = Outcome::Failed(format!("{error:#}"));
     }
     events.write_event(&EventRecord::create_now(outcome.to_event(), None));
+    let is_directory_removed = !is_directory_needed && options.requested_output_directory.is_none();
+    if let (Some(job), Some(mut history), None) = (job, events.history.take(), &options.events) {
+        // An undisturbed job leaves nothing but the program's files.
+        let has_failures = history.describe_failures().is_some();
+        if !is_directory_removed {
+            history.store_log(&options.output_directory, job, has_failures);
+        } else if has_failures {
+            history.store_log(Path::new(""), job, true);
+        }
+    }
     if job.is_some() {
         crate::console::report_unpublished_output(&options.output_directory, &outcome);
     }
@@ -327,7 +340,7 @@ pub fn run_job(
                 .unwrap_or(false)
             })
     });
-    if !is_directory_needed && options.requested_output_directory.is_none() {
+    if is_directory_removed {
         crate::job_directory::remove_job_directory(&options.output_directory);
     }
     let exit_code = crate::console::report_outcome(&outcome);

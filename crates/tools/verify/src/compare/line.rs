@@ -6,9 +6,10 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
-/// A calendar date, a part of one, or a time with hours, minutes and seconds.
+/// A calendar date, a part of one, a time with hours, minutes and seconds, or a UUID, as XIOS gives each file.
 const DATE: &str = r"(?x)
-    \d+:[0-5]\d:[0-5]\d(?:\.\d+|,\d{3}\b)?[A-Za-z_]*\b | \d\d?:[0-5\x20]?\d:[0-5\x20]?\d\b
+    \b[[:xdigit:]]{8}(?:-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}\b
+    | \d+:[0-5]\d:[0-5]\d(?:\.\d+|,\d{3}\b)?[A-Za-z_]*\b | \d\d?:[0-5\x20]?\d:[0-5\x20]?\d\b
     | \d{4}[-/][01]?\d[-/][0-3]?\d | [0-3]?\d/[0-3]?\d/(?:\d{4}|\d\d)\b | \b[AP]M\b
     | (?:\d\d?\x20?|\b)(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)
       (?:uary|ruary|ch|il|e|y|ust|tember|ober|ember)?(?:\x20*(?:20\d\d|[0-3]?\d))?\b(?:,\x20\d{4})?
@@ -94,6 +95,18 @@ impl<'a> Line<'a> {
         let fields = FIELD.find_iter(text).map(|field| field.range()).collect();
         let pattern = FIELD.replace_all(text, "\0").replace([' ', '\t'], "");
         Self { number, text, fields, pattern }
+    }
+
+    /// Returns a regular expression for the lines that assign the same name, or else have the same words.
+    pub fn format_label_pattern(&self) -> Option<String> {
+        let words = match self.get_gap(0).split_once('=') {
+            Some((name, _)) => vec![self.text[..=name.len()].trim()],
+            // Without a field, the varying part is unknown.
+            None if self.fields.is_empty() => return None,
+            None => Vec::from_iter((0..=self.fields.len()).map(|index| self.get_gap(index).trim())),
+        };
+        let pattern = Vec::from_iter(words.iter().map(|word| regex::escape(word))).join(".*");
+        words.concat().contains(char::is_alphabetic).then(|| format!(r"^\s*{pattern}"))
     }
 
     fn get_field(&self, index: usize) -> &str {

@@ -83,13 +83,15 @@ pub fn compare_outputs(
         let is_log =
             has_log_name(&name) && files.iter().flatten().all(|it| !it.content.contains(&0));
         let comparison = if is_log { &mut output.logs } else { &mut output.data_files };
-        let Some(files) = require_all(&label, files, comparison) else { continue };
-        compare_modes(&label, files[0].mode, files[1].mode, comparison);
-        if files.iter().all(|file| file.content == files[0].content) {
-            comparison.compared_byte_count += files[0].content.len();
-        } else {
-            compare_contents(label, files, filter, comparison);
-        }
+        comparison.add_part("--ignore-files", &label, |comparison| {
+            let Some(files) = require_all(&label, files, comparison) else { return };
+            compare_modes(&label, files[0].mode, files[1].mode, comparison);
+            if files.iter().all(|file| file.content == files[0].content) {
+                comparison.compared_byte_count += files[0].content.len();
+            } else {
+                compare_contents(label.clone(), files, filter, comparison);
+            }
+        });
     }
     Ok(output)
 }
@@ -156,8 +158,14 @@ fn compare_datasets(
             continue;
         }
         let parts = datasets.iter_mut().map(|dataset| dataset.remove(&name)).collect();
-        if let Some(parts) = require_all(&label, parts, comparison) {
-            compare_parts(&label, &parts, filter, comparison);
+        let compare_variable = |comparison: &mut Comparison| {
+            if let Some(parts) = require_all(&label, parts, comparison) {
+                compare_parts(&label, &parts, filter, comparison);
+            }
+        };
+        match name.as_str() {
+            dataset::HEADER_NAME => compare_variable(comparison),
+            _ => comparison.add_part("--ignore-variables", &name, compare_variable),
         }
     }
 }

@@ -32,6 +32,8 @@ pub struct Comparison {
     pub assumed: Vec<String>,
     /// What the user's patterns match.
     pub excluded: Vec<String>,
+    /// The options, with their values, that would exclude `nondeterministic`.
+    pub exclusions: Vec<(&'static str, String)>,
     pub compared_byte_count: usize,
 }
 
@@ -52,6 +54,21 @@ impl Comparison {
         match filter.trusts_labels {
             true => self.assumed.push(entry),
             false => self.resource_differences.push(entry),
+        }
+    }
+
+    /// Runs `compare_part`. If that finds nondeterministic output and no option for it, `option` with the
+    /// glob for `name` becomes that option.
+    pub(super) fn add_part(
+        &mut self,
+        option: &'static str,
+        name: &str,
+        compare_part: impl FnOnce(&mut Self),
+    ) {
+        let (entry_count, exclusion_count) = (self.nondeterministic.len(), self.exclusions.len());
+        compare_part(self);
+        if self.nondeterministic.len() > entry_count && self.exclusions.len() == exclusion_count {
+            self.exclusions.push((option, globset::escape(name)));
         }
     }
 

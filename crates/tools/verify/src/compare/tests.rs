@@ -165,6 +165,42 @@ fn varying_result_below_a_timing_table_is_nondeterministic() {
 }
 
 #[test]
+fn uuid_is_accepted_only_if_plain_runs_vary_in_it() {
+    let [first, second, third] = [
+        "0b1f7c52-9e3d-4a66-8c11-5d2e7f90ab34",
+        "12345678-1e10-4000-a000-000000000dec",
+        "fedcba98-7654-4321-bfed-cba987654321",
+    ]
+    .map(|uuid| format!(":uuid = \"{uuid}\" 0.5\n"));
+    check_accepted(&compare_logs(&[&first, &second, &third]));
+    assert_eq!(compare_logs(&[&first, &second, &first]).get_verdict(), Verdict::Different);
+    let changed_value = second.replace("0.5", "0.6");
+    assert_eq!(compare_logs(&[&first, &changed_value, &third]).get_verdict(), Verdict::Different);
+}
+
+#[test]
+fn printed_options_exclude_what_varies_between_plain_runs() {
+    for (name, format, expected_option, expected_value) in [
+        ("log", "step 1 kept\n  step 1 (seed) {}\n", "--ignore-lines", r"^\s*step.*\(seed\).*"),
+        ("log", "kept 1\n:source = x{}y\n", "--ignore-lines", r"^\s*:source ="),
+        ("ids[1]", "{}\n", "--ignore-files", "ids[[]1[]]"),
+    ] {
+        let contents = ["1", "2", "3"].map(|number| format.replace("{}", number));
+        let exclusions = compare_files(name, &contents, &Filter::default()).exclusions;
+        assert_eq!(exclusions, [(expected_option, expected_value.to_owned())]);
+        let (values, no_values) = (&[expected_value.to_owned()][..], &[][..]);
+        let (lines, files) = if name == "log" { (values, no_values) } else { (no_values, values) };
+        check_accepted(&compare_files(
+            name,
+            &contents,
+            &Filter::new(lines, files, &[], false).unwrap(),
+        ));
+    }
+    // A difference that only a restore causes gets no such offer.
+    assert!(compare_logs(&["seed 1\n", "seed 2\n", "seed 1\n"]).exclusions.is_empty());
+}
+
+#[test]
 fn dates_and_resource_usage_are_accepted() {
     for contents in [
         [

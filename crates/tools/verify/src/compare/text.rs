@@ -267,6 +267,9 @@ pub fn compare_texts(label: &str, texts: &[&str], filter: &Filter, comparison: &
     }
     comparison.varying.extend(summarize_lines(label, &timings));
     comparison.nondeterministic.extend(summarize_lines(label, &results));
+    let patterns = results.iter().map(|line| line.format_label_pattern());
+    let patterns = patterns.collect::<Option<BTreeSet<_>>>().into_iter().flatten();
+    comparison.exclusions.extend(patterns.map(|pattern| ("--ignore-lines", pattern)));
 
     let describe_change = |old: Option<&Line>, new: Option<&Line>| {
         let number = old.or(new).map_or(0, |line| line.number);

@@ -105,7 +105,7 @@ pub(super) struct Participant<S> {
     /// The age of the saved epoch at the start of the current generation.
     lost_time: Duration,
     requested_publication: Option<Epoch>,
-    published: Option<Epoch>,
+    pub published: Option<Epoch>,
     publication_error: Option<String>,
     last_write_probe: respare_types::writes::ProbeId,
 }
