@@ -12,6 +12,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [The cost behind the automatic interval](checkpoint-interval.md)
 - [The cost between epochs](cost-between-epochs.md)
 - [Idle agents](idle-agents.md)
+- [Encoding in the program's waits](encoding-in-waits.md)
 - [The cost of the fixes after 0.3.0](cost-of-bug-fixes.md)
 - [The cost of the fixes after 4d09dfa5](cost-of-fixes-after-4d09dfa5.md)
 - [Figures of release 0.1](figures-0.1.md)
@@ -33,6 +34,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [CPU time per byte in the data plane](data-path-tuning.md)
 - [Where and when a background encoding runs](encoding-slices.md)
 - [Making bulk traffic yield to the program](pacing.md)
+- [Rebuilds beside a slow source](slow-sources.md)
 - [Incremental epochs](incremental-epochs.md)
 - [Packed snapshots and the measured budget](packed-images.md)
 - [Parity on the workers](parity-on-workers.md)
@@ -125,6 +127,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [Publishing in the program's order](publication-order.md)
 - [Publishing where the program wrote, however it ends](publishing-in-place.md)
 - [Publishing the versions between two seals](publishing-versions.md)
+- [The limits of a replay, and the cost of a file call](replay-limits.md)
 - [Published files have the inodes and link counts of a plain run](published-inode-design.md)
 - [The files of a saved epoch at a job's end](saved-output-files-design.md)
 - [The stdout of the last saved epoch](last-saved-stdout.md)

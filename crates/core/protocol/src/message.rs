@@ -4,9 +4,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use respare_types::event::Outcome;
+use respare_types::event::{LinkSymptom, Outcome};
 use respare_types::ranks::{FreeMemory, MessageCount, RankFailure, SnapshotSummary};
 use respare_types::signal::JobSignal;
+use respare_types::transfer::TransferError;
 use respare_types::{Epoch, Generation, Incarnation, JobId, Peer, TransferId};
 use serde::{Deserialize, Serialize};
 
@@ -162,13 +163,15 @@ pub struct Report {
     pub epoch: Option<(Epoch, EpochProgress)>,
     pub message_counts: Option<(Epoch, Vec<MessageCount>)>,
     /// The duration or the error of the last repair.
-    pub repair: Option<(TransferId, Result<Duration, String>)>,
+    pub repair: Option<(TransferId, Result<Duration, TransferError>)>,
     /// Shards that the job state calls intact and that this node does not hold.
     pub missing_shard_indexes: Vec<u32>,
     pub published: Option<Epoch>,
     /// Why the last attempt to publish the saved epoch has failed.
     pub publication_error: Option<String>,
-    pub unreachable: Vec<Incarnation>,
+    pub unreachable: Vec<(Incarnation, LinkSymptom)>,
+    /// Present once the running transfer has delivered payload to this node.
+    pub payload: Option<PayloadReport>,
     /// The network ports of the host that were up and are down, or that lose packets.
     pub lost_ports: Vec<String>,
     /// Whether this is a worker that has lost a working port, and the job has yet to advance without it.
@@ -212,6 +215,15 @@ pub struct Report {
     pub fatal: Option<Outcome>,
 }
 
+/// The payload of one transfer that has passed its checksums on a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PayloadReport {
+    pub transfer: TransferId,
+    pub verified_bytes: u64,
+    /// The shard indexes of the nodes from which the latest sample of it has come.
+    pub sender_indexes: Vec<u32>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RanksReport {
     pub generation: Generation,
@@ -252,6 +264,11 @@ pub struct Speed {
     /// The share of the time in which the host, or its idlest rank, was stopped.
     pub stopped_percent: u32,
     pub networks: Vec<NetworkSample>,
+}
+
+impl Speed {
+    /// The bytes of an exchange in each direction, one after the other.
+    pub const EXCHANGE_BYTES: u64 = 4 << 20;
 }
 
 /// The better results with two peers on a network that the ranks use.

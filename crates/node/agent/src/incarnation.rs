@@ -651,8 +651,12 @@ impl EventLoop<'_> {
         };
         self.observed_index = state.index;
         self.dialer.set_job(state.job);
+        // An entry during an encoding, such as a drain or a signal, can need the next epoch soon.
+        self.components.transfer_engine.set_lending_ranks(Vec::new());
         self.components.reserve_buffers(state);
         self.components.hold_code_files(state);
+        let own = self.dialer.get_local_peer().incarnation;
+        self.components.restore_check.observe_state(state, own, &self.inbox);
         self.history.claimant.observe_state(state, self.dialer.get_local_peer().incarnation);
         self.components.mount_probe.observe_state(state, self.dialer.get_local_peer().incarnation);
         self.disturbed_start.observe_state(Some(state));

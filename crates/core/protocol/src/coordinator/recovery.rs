@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use respare_types::ranks::{RankFailure, RankFailureKind};
+use respare_types::transfer::TransferError;
 use respare_types::{Generation, Incarnation, TransferId};
 
 use super::outages::is_failure_postponed;
@@ -40,7 +41,8 @@ pub(super) struct RecoveryTimers {
     first_failure: Option<(Generation, RankFailure)>,
 }
 
-/// Returns the time after which a transfer of `shard_bytes` per node starts again.
+/// Returns the time without progress after which a transfer of `shard_bytes` per node starts again. Its
+/// cut, its seal and its allocations move no payload, and take longer for larger shards.
 pub(super) fn get_transfer_deadline(state: &JobState, shard_bytes: u64) -> Duration {
     let transfer_time = Duration::from_secs_f64(shard_bytes as f64 / MINIMUM_TRANSFER_RATE);
     (state.config.failure_timeout * 15 + transfer_time)
@@ -160,11 +162,20 @@ impl Coordinator {
             return Some(Entry::CompleteRepair { stripe: stripe_index, id, duration });
         }
 
+        let slow_node = stripe.get_holders().find_map(|holder| match get_result(holder)? {
+            Err(TransferError::SlowSource(peer)) => Some(peer.incarnation),
+            _ => None,
+        });
+        if let Some(slow_node) = slow_node {
+            return Some(Entry::ReplaceSource { stripe: stripe_index, id, slow_node });
+        }
         let error = stripe.get_holders().find_map(|holder| get_result(holder)?.as_ref().err());
         let timer = self.recovery_timers.repairs.entry(stripe_index).or_default();
         let elapsed = timer.get_elapsed((id, error.is_some()), now);
+        let payload = &self.detector.payload;
+        let idle_time = payload.limit_to_idle_time(Some(stripe_index as usize), elapsed, now);
         let shard_bytes = state.saved.map_or(0, |saved| saved.statistics.max_node_state_bytes);
-        let (cause, delay) = match error {
+        let (cause, is_due) = match error {
             Some(error) if has_exhausted_retries(&state.config, repair.failure_count) => {
                 let cause = format!("the rebuild failed {} times: {error}", repair.failure_count);
                 return Some(Entry::End(state.describe_loss(
@@ -174,11 +185,12 @@ impl Coordinator {
                 )));
             }
             Some(_) => {
-                (AbortCause::TransferFailed, get_retry_delay(&state.config, repair.failure_count))
+                let delay = get_retry_delay(&state.config, repair.failure_count);
+                (AbortCause::TransferFailed, elapsed >= delay)
             }
-            None => (AbortCause::Deadline, get_transfer_deadline(state, shard_bytes)),
+            None => (AbortCause::Deadline, idle_time >= get_transfer_deadline(state, shard_bytes)),
         };
-        (elapsed >= delay).then_some(Entry::RetryRepair { stripe: stripe_index, id, cause })
+        is_due.then_some(Entry::RetryRepair { stripe: stripe_index, id, cause })
     }
 
     /// This entry follows the promotion of the last voter, so a majority of the new configuration
@@ -315,7 +327,8 @@ impl Coordinator {
                 return Some(Entry::EndProgram { generation, failure });
             }
             let shard_bytes = state.saved.map_or(0, |saved| saved.statistics.max_node_state_bytes);
-            if elapsed < get_transfer_deadline(state, shard_bytes) {
+            let idle_time = self.detector.payload.limit_to_idle_time(None, elapsed, now);
+            if idle_time < get_transfer_deadline(state, shard_bytes) {
                 return None;
             }
         }

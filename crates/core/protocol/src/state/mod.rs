@@ -1,6 +1,7 @@
 //! The replicated state of a job: a pure function of the log.
 
 mod apply;
+mod encoding_choice;
 mod epochs;
 mod handover;
 mod membership;
@@ -8,6 +9,7 @@ mod neighbors;
 mod outage;
 mod pieces;
 mod rank_failures;
+mod refusals;
 mod replacements;
 mod signals;
 mod speculation;
@@ -20,7 +22,6 @@ use std::time::Duration;
 use respare_types::environment::EnvironmentChanges;
 use respare_types::event::{Outcome, Role};
 use respare_types::interval::CostHistory;
-use respare_types::pacing::EncodingPacer;
 use respare_types::ranks::{Cut, RankFailure};
 use respare_types::signal::JobSignal;
 use respare_types::{
@@ -31,10 +32,12 @@ use serde::{Deserialize, Serialize};
 use crate::entry::Candidate;
 pub use crate::entry::{EpochPurpose, EpochStatistics};
 use crate::{CheckpointInterval, JobConfig};
+pub use encoding_choice::EncodingChoice;
 pub use handover::Handover;
 pub use neighbors::HostHistory;
 pub use outage::Outage;
 pub use rank_failures::RankFailureHistory;
+pub use refusals::Refusals;
 pub use speculation::Speculation;
 pub use stripe::{Repair, Slot, Stripe};
 
@@ -56,6 +59,8 @@ pub struct JobState {
     /// The nodes that were fenced for a fault while they were alive. As spares they are assigned last.
     pub faulty_nodes: BTreeSet<NodeId>,
     pub hosts: HostHistory,
+    /// Empty once the job runs.
+    pub refusals: Refusals,
     pub voters: BTreeSet<Incarnation>,
     pub learners: BTreeSet<Incarnation>,
     /// The voters before the last handover, while an entry needs a majority of them too.
@@ -108,7 +113,7 @@ pub struct JobState {
     pub slow_slots: BTreeSet<(u32, u32)>,
     pub counters: Counters,
     pub cost_history: CostHistory,
-    pub encoding_pacer: EncodingPacer,
+    pub encoding_choice: EncodingChoice,
     /// The job's run time at the last commit.
     pub run_time: Duration,
 }
@@ -231,6 +236,7 @@ impl JobState {
             broken_links: BTreeMap::new(),
             faulty_nodes: BTreeSet::new(),
             hosts: HostHistory::default(),
+            refusals: Refusals::default(),
             voters: BTreeSet::from([incarnation]),
             learners: BTreeSet::new(),
             previous_voters: BTreeSet::new(),
@@ -261,8 +267,8 @@ impl JobState {
             reassigned_requests: BTreeSet::new(),
             slow_slots: BTreeSet::new(),
             counters: Counters::default(),
+            encoding_choice: EncodingChoice::default(),
             cost_history: CostHistory::default(),
-            encoding_pacer: EncodingPacer::default(),
             run_time: Duration::ZERO,
         };
         state.admit_candidate(&first_member, &mut Vec::new());
