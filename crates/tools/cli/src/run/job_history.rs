@@ -51,19 +51,19 @@ impl JobHistory {
         ))
     }
 
-    /// Writes the event log of `job` below `directory`. With `is_announced`, it prints the path.
+    /// Writes the private event log of `job` below `directory`. With `is_announced`, it prints the path.
     pub fn store_log(&self, directory: &Path, job: JobId, is_announced: bool) {
         let path = directory.join(HIDDEN_DIRECTORY).join(format!("events-{job}.jsonl"));
         let format_line =
             |record| serde_json::to_string(record).expect("an event is serializable") + "\n";
         let text = String::from_iter(self.records.iter().map(format_line));
         // The job's result does not depend on it, and a full disk has its own message.
-        match std::fs::write(&path, text) {
+        match crate::secret::write_private_file(&path, text.as_bytes()) {
             Ok(()) if is_announced => {
                 print_diagnostic(&format!("the event log is {}", path.display()))
             }
             Ok(()) => {}
-            Err(error) => tracing::debug!("cannot write {}: {error}", path.display()),
+            Err(error) => tracing::debug!("{error:#}"),
         }
     }
 }
