@@ -34,7 +34,7 @@ fn list_steps(calls: &str, step_time: Option<Duration>) -> Option<Vec<String>> {
     }
     let changes = Vec::from_iter(lengths.into_iter().map(|(name, length)| {
         let extents = vec![crate::record::Extent { offset: 0, length, checksum: 0 }];
-        let content = Content { extents, storage: Storage::Inline(Vec::new()) };
+        let content = Content::from_extents(extents, Storage::Inline(Vec::new()));
         let kind = ChangeKind::Replace { content, attributes: ATTRIBUTES };
         Change::new(OutputName::parse(name).unwrap(), kind, History::default(), None)
     }));
