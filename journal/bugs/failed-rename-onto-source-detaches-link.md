@@ -18,7 +18,9 @@ has decided the rename or removal, and ignores `RENAME_NOREPLACE` and `RENAME_EX
 
 ## Fix
 
-Open.
+A rename whose source is missing, or that has `RENAME_NOREPLACE` and an existing target, leaves the markers alone.
+
+Left: a rename that fails for another reason, such as `EACCES`, and `RENAME_EXCHANGE` still detach the link.
 
 ## Test
 

@@ -27,8 +27,9 @@ use super::holders::{format_state, have_equal_content, repeat_while_locked};
 use super::{Member, NamedFile};
 use crate::hard_links::is_file_change;
 use crate::held_orphans::is_open_for_writing;
-use crate::location::{LocatedCall, Location};
+use crate::location::{LocatedCall, Location, ResolvedPath};
 use crate::name_locks::hold_name_lock;
+use crate::path_status::is_absent;
 use crate::workspace::Workspace;
 
 const SOURCES_DIRECTORY: &str = "sources";
@@ -61,6 +62,13 @@ fn find_unprotected_file(path: &Path) -> Option<NamedFile> {
     match read_file_handle(path).ok().filter(|_| !is_on_fuse) {
         Some(handle) => Some(NamedFile { id: file.id ^ compute_checksum(&handle), ..file }),
         None => file.metadata.created().is_ok_and(|time| time > UNIX_EPOCH).then_some(file),
+    }
+}
+
+fn is_present(path: &ResolvedPath) -> bool {
+    match &path.location {
+        Location::Staged { .. } => path.entry.is_some(),
+        Location::Unstaged(path, _) => !is_absent(path),
     }
 }
 
@@ -195,6 +203,13 @@ impl Workspace {
     ) -> Result<()> {
         let is_name_change = matches!(call, PathCall::Rename { .. } | PathCall::RemoveFile { .. });
         if !is_name_change && is_file_change(call) != Some(true) {
+            return Ok(());
+        }
+        let flags = if let PathCall::Rename { flags, .. } = call { *flags } else { 0 };
+        // The kernel refuses such a rename, which `mv` tries first.
+        if source.as_ref().is_some_and(|source| !is_present(source))
+            || flags & libc::RENAME_NOREPLACE != 0 && is_present(target)
+        {
             return Ok(());
         }
         let get_path = |location| self.unstaged_directories.find_user_path(location);
