@@ -12,6 +12,7 @@ mod memory;
 mod mounts;
 mod outages;
 mod overload;
+mod payload;
 mod ports;
 mod postponement;
 mod progress;
@@ -19,6 +20,7 @@ mod reconnection;
 mod recovery;
 mod signals;
 mod slow_nodes;
+mod slow_transfers;
 mod spares;
 mod speculation;
 mod startup;
@@ -37,7 +39,7 @@ use crate::consensus::Consensus;
 use crate::entry::{Candidate, Entry};
 use crate::message::{Queries, Report};
 use crate::prober::Prober;
-use crate::state::Phase;
+use crate::state::{Phase, Refusals};
 use detector::Detector;
 use epochs::EpochTimers;
 use handover::HandoverTimers;
@@ -46,6 +48,7 @@ use outages::OutageTimers;
 pub(crate) use outages::SETTLING_FACTOR;
 use recovery::RecoveryTimers;
 use slow_nodes::SpeedMonitor;
+use slow_transfers::TransferRates;
 use spares::RequestTimers;
 
 /// Everything that a decision reads besides the coordinator itself.
@@ -95,6 +98,8 @@ pub(crate) struct Coordinator {
     /// By whether any member reports a terminating signal that the log lacks.
     signal_timer: ChangeTimer<bool>,
     candidates: BTreeMap<Incarnation, Candidate>,
+    /// Those that the log lacks.
+    pub refusals: Refusals,
     /// A node that keeps joining and failing must not prolong the wait for further nodes.
     max_member_count: usize,
     /// When each address last had a member, while the job had too few.
@@ -111,6 +116,7 @@ pub(crate) struct Coordinator {
     recovery_timers: RecoveryTimers,
     request_timers: RequestTimers,
     speed_monitor: SpeedMonitor,
+    transfer_rates: TransferRates,
 }
 
 impl Coordinator {
@@ -134,6 +140,12 @@ impl Coordinator {
             return false;
         }
         self.epoch_timers.record_report(&received.report, real_now);
+        // The next periodic decision is early enough for progress.
+        if latest.report.payload != received.report.payload {
+            latest.report.payload.clone_from(&received.report.payload);
+            let payload = latest.report.payload.iter();
+            payload.for_each(|payload| self.detector.payload.record_report(sender, payload));
+        }
         let previous = std::mem::replace(latest, received);
         previous.report != latest.report || !latest.report.missing_shard_indexes.is_empty()
     }
@@ -155,6 +167,7 @@ impl Coordinator {
             return Some(entry);
         }
         self.update_mount_timers(view);
+        self.detector.payload.update_stripes(view.state, view.now);
         if view.state.count_unreplaced_members() > 0 {
             return self.decide_without_replacement(view);
         }
@@ -186,6 +199,7 @@ impl Coordinator {
             Self::decide_spare_request,
             Self::decide_node_shortage,
             Self::decide_slow_node,
+            Self::decide_slow_transfer,
             Self::decide_epoch,
             Self::decide_postponement,
         ];

@@ -1,6 +1,7 @@
 //! The replicated state of a job: a pure function of the log.
 
 mod apply;
+mod encoding_choice;
 mod epochs;
 mod handover;
 mod membership;
@@ -8,6 +9,7 @@ mod neighbors;
 mod outage;
 mod pieces;
 mod rank_failures;
+mod refusals;
 mod replacements;
 mod signals;
 mod speculation;
@@ -30,10 +32,12 @@ use serde::{Deserialize, Serialize};
 use crate::entry::Candidate;
 pub use crate::entry::{EpochPurpose, EpochStatistics};
 use crate::{CheckpointInterval, JobConfig};
+pub use encoding_choice::EncodingChoice;
 pub use handover::Handover;
 pub use neighbors::HostHistory;
 pub use outage::Outage;
 pub use rank_failures::RankFailureHistory;
+pub use refusals::Refusals;
 pub use speculation::Speculation;
 pub use stripe::{Repair, Slot, Stripe};
 
@@ -55,6 +59,8 @@ pub struct JobState {
     /// The nodes that were fenced for a fault while they were alive. As spares they are assigned last.
     pub faulty_nodes: BTreeSet<NodeId>,
     pub hosts: HostHistory,
+    /// Empty once the job runs.
+    pub refusals: Refusals,
     pub voters: BTreeSet<Incarnation>,
     pub learners: BTreeSet<Incarnation>,
     /// The voters before the last handover, while an entry needs a majority of them too.
@@ -107,6 +113,7 @@ pub struct JobState {
     pub slow_slots: BTreeSet<(u32, u32)>,
     pub counters: Counters,
     pub cost_history: CostHistory,
+    pub encoding_choice: EncodingChoice,
     /// The job's run time at the last commit.
     pub run_time: Duration,
 }
@@ -229,6 +236,7 @@ impl JobState {
             broken_links: BTreeMap::new(),
             faulty_nodes: BTreeSet::new(),
             hosts: HostHistory::default(),
+            refusals: Refusals::default(),
             voters: BTreeSet::from([incarnation]),
             learners: BTreeSet::new(),
             previous_voters: BTreeSet::new(),
@@ -259,6 +267,7 @@ impl JobState {
             reassigned_requests: BTreeSet::new(),
             slow_slots: BTreeSet::new(),
             counters: Counters::default(),
+            encoding_choice: EncodingChoice::default(),
             cost_history: CostHistory::default(),
             run_time: Duration::ZERO,
         };
