@@ -171,3 +171,4 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [One queue of isolated tests](test-runner.md)
 - [Tests that became more tolerant](weakened-tests.md)
 - [Outcomes of the known bugs](known-bug-outcomes.md)
+- [The losses that users meet, and those that stay](remaining-losses.md)
