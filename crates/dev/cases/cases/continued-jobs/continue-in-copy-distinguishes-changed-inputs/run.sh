@@ -23,6 +23,10 @@ copy_option=-r; [ -z "${CONTROL:-}" ] || copy_option=-a
 cp "$copy_option" . ../copy && cd ../copy
 echo 2 > edited
 check_job 'cat kept edited; readlink link; ls; echo 3 > kept' '1 2 kept edited kept link'
+# The first content, written again in this directory, could also be a `touch`.
+echo 0 > kept
+check_job 'cat kept' ''
+grep -q 'the input .*/kept has a new modification time' "$work_directory/stderr" || failure_count=$((failure_count + 1))
 echo 4 > kept
 check_job 'cat kept' 4
 exit $((failure_count > 0))

@@ -18,6 +18,11 @@ wait_for_clock_tick
 echo second > settings
 wait_for_clock_tick
 [ -n "${CONTROL:-}" ] || chmod -R g+w ../output
-check_job 'cat settings' second
+check_job 'cat settings; echo rewritten > settings' second
+# If the job in between only reads the edit, both versions have changed.
+echo edited > ../output/settings
+check_job 'cat settings' edited
+echo third > settings
+check_stop 'cat settings' 'both the input .*/settings and the published file'
 grep 'error' ../stderr || true
 [ "$failure_count" = 0 ]
