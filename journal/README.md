@@ -124,6 +124,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 
 ## Output: publication and stdout
 
+- [Large files are linked, not read, and copied by all workers](large-files.md)
 - [Postponing the cut during a large write](postponed-cut.md)
 - [Publishing in the program's order](publication-order.md)
 - [Publishing where the program wrote, however it ends](publishing-in-place.md)
@@ -149,6 +150,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [PBS and host files](pbs-and-host-files.md)
 - [The command lines of mpiexec and srun](drop-in-launcher.md)
 - [Repeating a command with `--run-id`](run-id.md)
+- [Seeing a running model](running-model.md)
 - [Moving a job to the next allocation](take-over.md)
 - [The end of a launch](launch-end-design.md)
 - [Who records the end of a job](job-ending.md)
@@ -172,3 +174,4 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [One queue of isolated tests](test-runner.md)
 - [Tests that became more tolerant](weakened-tests.md)
 - [Outcomes of the known bugs](known-bug-outcomes.md)
+- [The losses that users meet, and those that stay](remaining-losses.md)

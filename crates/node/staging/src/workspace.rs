@@ -114,6 +114,8 @@ pub struct Workspace {
     pub unstaged_directories: Arc<UnstagedDirectories>,
     pub worker_index: u32,
     pub is_shared_file_system: bool,
+    /// See `large_files`.
+    pub max_small_bytes: u64,
     pub root: PathBuf,
     /// The names that local ranks have changed since the last seal.
     pub accesses: BTreeMap<OutputName, Access>,
@@ -162,6 +164,7 @@ impl Workspace {
             unstaged_directories: Arc::default(),
             worker_index,
             is_shared_file_system,
+            max_small_bytes: *crate::large_files::MAX_SMALL_BYTES,
             accesses: BTreeMap::new(),
             read_names: HashSet::new(),
             recorded_input_directories: BTreeSet::new(),
@@ -605,9 +608,7 @@ impl Workspace {
             return self.detach_sealed_copy(name, entry, keeps_content).map(|_| path);
         }
         hold_original(self, name, entry, |_| {
-            self.stage_directory(&name.get_parent().unwrap_or_default())?;
-            self.save_parent_times(name)?;
-            self.record_origin(name, entry)?;
+            self.prepare_working_copy(name, entry)?;
             if entry.is_special_file() {
                 return fs::hard_link(&entry.path, &path).context("link", &entry.path);
             } else if !entry.metadata.is_symlink() {
@@ -616,6 +617,13 @@ impl Workspace {
             self.create_marker(&path, read_marker(&entry.path)?.ok_or(refuse(libc::ENOENT))?)
         })?;
         Ok(path)
+    }
+
+    /// Call it before `original` gets a working copy.
+    pub fn prepare_working_copy(&self, name: &OutputName, original: &Entry) -> Result<()> {
+        self.stage_directory(&name.get_parent().unwrap_or_default())?;
+        self.save_parent_times(name)?;
+        self.record_origin(name, original)
     }
 
     /// Copies `entry`, or only its attributes, to a new file that can become the working copy `path`.
