@@ -60,7 +60,7 @@ fn start_until_saved(command: &JobCommand) -> Job {
 
 #[test]
 fn plan_sizes_the_production_case() {
-    let plan = read_json(PRODUCTION_CASE, None);
+    let plan = read_json(&format!("{PRODUCTION_CASE} --parity 2"), None);
     assert_eq!((&plan["worker_count"], &plan["parity_node_count"]), (&128.into(), &4.into()));
     assert_eq!(
         (&plan["mode"], &plan["worker_memory_bytes"]),
@@ -82,22 +82,47 @@ fn plan_sizes_the_production_case() {
     assert_eq!(tight["mode"], "blocking");
     assert!(tight["goodput"].as_f64() < plan["goodput"].as_f64());
     expect_refusal(&format!("{PRODUCTION_CASE} --node-memory 100GB"), None, "too little memory");
-    let packed =
-        read_json(&format!("{PRODUCTION_CASE} --node-memory 100GB --packed-fraction 0.5"), None);
+    let packed = read_json(
+        &format!("{PRODUCTION_CASE} --parity 2 --node-memory 100GB --packed-fraction 0.5"),
+        None,
+    );
     assert_eq!(packed["worker_memory_bytes"], 96_000_000_000_u64);
     assert_eq!(packed["parity_memory_bytes"], 64_000_000_000_u64);
 }
 
 #[test]
+fn plan_adds_the_extra_rows_that_fit_the_mode_and_gives_the_risk_of_bursts() {
+    // A piece is 1/31 of the 64 GB with two rows, and 1/63 with one.
+    for (options, row_count, worker_gigabytes, min_risk, max_risk) in [
+        ("--spares 2", 2, 196, 0.015, 0.023),
+        ("--node-memory 195GB", 1, 194, 0.045, 0.065),
+        ("--node-memory 193GB", 0, 192, 0.13, 0.18),
+        ("--parity 2", 0, 192, 0.13, 0.18),
+    ] {
+        let plan = read_json(&format!("{PRODUCTION_CASE} --replacement-time 1h {options}"), None);
+        assert_eq!(
+            (&plan["mode"], &plan["extra_row_count"]),
+            (&"background".into(), &row_count.into())
+        );
+        assert_eq!(plan["parity_node_count"], 4);
+        assert_eq!(plan["tolerated_neighbor_count"], 2 * (2 + row_count));
+        assert_eq!(plan["worker_memory_bytes"].as_u64().unwrap() / 1_000_000_000, worker_gigabytes);
+        let risk = plan["burst_loss_probability"].as_f64().unwrap();
+        assert!((min_risk..max_risk).contains(&risk), "{risk} with {options}");
+    }
+}
+
+#[test]
 fn plan_models_requested_spares_changed_state_and_failure_domains() {
-    let read_plan = |options: &str| read_json(&format!("{PRODUCTION_CASE} {options}"), None);
+    let read_plan =
+        |options: &str| read_json(&format!("{PRODUCTION_CASE} --parity 2 {options}"), None);
     let requested = read_plan("--replacement-time 10m --spares 3");
     let ratio = requested["goodput_per_node_hour"].as_f64().unwrap()
         / requested["goodput"].as_f64().unwrap();
     assert!((ratio - 128.0 / 135.0).abs() < 1e-9);
     assert_eq!(
         read_plan("--replacement-time 100h")["spare_count"],
-        read_plan("--parity 2")["spare_count"]
+        read_json(&format!("{PRODUCTION_CASE} --parity 2"), None)["spare_count"]
     );
 
     let cost = read_plan("--changed-fraction 25%")["cost_seconds"].as_f64().unwrap();
@@ -136,7 +161,8 @@ fn plan_recommends_known_spare_counts() {
     for (options, expected_count) in
         [("", 32), (" --replacement-time 6h", 3), (" --replacement-time 1h", 0)]
     {
-        let plan = read_json(&format!("{PRODUCTION_CASE} --checkpoint-cost 5s{options}"), None);
+        let plan =
+            read_json(&format!("{PRODUCTION_CASE} --parity 2 --checkpoint-cost 5s{options}"), None);
         assert_eq!(plan["spare_count"], expected_count, "{options}");
     }
 }
