@@ -113,3 +113,12 @@ fn file_that_is_updated_in_place_keeps_its_numbers() {
         assert_eq!(node.read_output("log"), "result is r\nmoved is r\n", "{change}");
     }
 }
+
+#[test]
+fn large_file_keeps_its_numbers_and_link_count_without_a_copy() {
+    check_identities(&[
+        "truncate -s 17M large; record large l; chmod 600 input",
+        "compare large l; mv large moved; stat -c %h moved",
+        "compare moved l; stat -c %h moved",
+    ]);
+}
