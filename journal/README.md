@@ -12,6 +12,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [The cost behind the automatic interval](checkpoint-interval.md)
 - [The cost between epochs](cost-between-epochs.md)
 - [Idle agents](idle-agents.md)
+- [Encoding in the program's waits](encoding-in-waits.md)
 - [The cost of the fixes after 0.3.0](cost-of-bug-fixes.md)
 - [The cost of the fixes after 4d09dfa5](cost-of-fixes-after-4d09dfa5.md)
 - [Figures of release 0.1](figures-0.1.md)
@@ -127,6 +128,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [Publishing in the program's order](publication-order.md)
 - [Publishing where the program wrote, however it ends](publishing-in-place.md)
 - [Publishing the versions between two seals](publishing-versions.md)
+- [The limits of a replay, and the cost of a file call](replay-limits.md)
 - [Published files have the inodes and link counts of a plain run](published-inode-design.md)
 - [The files of a saved epoch at a job's end](saved-output-files-design.md)
 - [The stdout of the last saved epoch](last-saved-stdout.md)
@@ -147,6 +149,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [PBS and host files](pbs-and-host-files.md)
 - [The command lines of mpiexec and srun](drop-in-launcher.md)
 - [Repeating a command with `--run-id`](run-id.md)
+- [Seeing a running model](running-model.md)
 - [Moving a job to the next allocation](take-over.md)
 - [The end of a launch](launch-end-design.md)
 - [Who records the end of a job](job-ending.md)

@@ -133,6 +133,9 @@ impl<'a> Components<'a> {
             let (counters, inbox) = (self.transfer_engine.get_verified_bytes(), self.inbox.clone());
             self.payload_sampler.start_sampling(counters, inbox, self.config.job.failure_timeout);
         }
+        if let (TransferCommand::Start(_), Some(supervisor)) = (&command, &self.supervisor) {
+            self.transfer_engine.set_lending_ranks(supervisor.list_ranks());
+        }
         self.transfer_engine.send(command);
     }
 
