@@ -268,6 +268,13 @@ impl Workspace {
         else {
             return Ok(());
         };
+        // An earlier epoch is about to remove that file. A late publication of this one would miss it.
+        if event == NameEvent::Replace
+            && self.read_origin(name)?.is_some_and(|origin| origin.is_removed)
+            && !self.is_origin_published(name)?
+        {
+            return Ok(());
+        }
         let value = Revision::from_metadata(&entry.metadata).format();
         let length = entry.metadata.len();
         if event == NameEvent::Remove || self.read_names.contains(name) {

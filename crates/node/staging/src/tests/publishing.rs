@@ -488,3 +488,13 @@ fn one_io_error_does_not_fail_a_publication() {
         scenario.assert_all_published();
     }
 }
+
+#[test]
+fn next_command_completes_a_rename_to_a_name_whose_removal_was_unpublished() {
+    let rename = |name_index, target_index| vec![(name_index, Edit::Rename { target_index })];
+    let scenario = Scenario::seal_script(&vec![rename(0, 1), rename(1, 0)]);
+    scenario.publish(0).unwrap();
+    assert!(run_with_fault(0, crash, || scenario.publish_last()).is_some());
+    complete_last_publication(&scenario.directory.root).unwrap();
+    scenario.assert_files_published();
+}
