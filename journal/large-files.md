@@ -32,6 +32,12 @@ A file of over 16 MiB is *large*. Smaller files keep their path, because the gua
 - **Status 2 for a reader that misses a write.** It was built first. Whether the reader got the published file depends on the epochs' timing, so a program
   that worked could stop after hours.
 
+## A wrong guess
+
+A rename by a link seemed invisible to the guards of readers, which find a held file's new name by its inode number. But the inode now outlives the rename,
+and the next write replaced its markers with those of the new name. A reader that held the old name then missed that write silently. `read_new_name` now
+follows such a file, and the cut at which a renamed output is still held rolls back, since no later rollback could repair it.
+
 ## Measurements
 
 `measure_output.py RESPARE SCENARIO cache_mb=40`, 8 workers, one run each on a loaded host. Bytes are per byte that the program writes.

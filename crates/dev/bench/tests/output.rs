@@ -44,16 +44,17 @@ fn privileged_output_benchmark_compares_the_files_of_each_library() {
     }
 }
 
+/// Each rank has its own file. In a shared one, a write below the end lets the journal read up to 4 MiB.
 #[test]
 fn privileged_large_restart_is_written_once_and_never_read() {
-    let result =
-        &run_benchmark(&format!("{LARGE_FILE_JOB} restart_first=2 steps=3 interval=1000s"))[0];
+    const RESTART_BYTES: u64 = 4 * (17 << 20);
+    let result = &run_benchmark(&format!(
+        "{LARGE_FILE_JOB} restart_files=1 restart_kb=17408 restart_first=2 steps=3 interval=never"
+    ))[0];
     let count_bytes = |name| result["respare"][name].as_u64().unwrap();
-    assert!(
-        (LARGE_FILE_BYTES..LARGE_FILE_BYTES * 11 / 10).contains(&count_bytes("written_bytes")),
-        "{result}"
-    );
-    assert!(count_bytes("read_bytes") < LARGE_FILE_BYTES / 10, "{result}");
+    let written_bytes = count_bytes("written_bytes");
+    assert!((RESTART_BYTES..RESTART_BYTES * 11 / 10).contains(&written_bytes), "{result}");
+    assert!(count_bytes("read_bytes") < RESTART_BYTES / 10, "{result}");
 }
 
 /// With the rename, the other workers no longer find the file under the name that they have written.

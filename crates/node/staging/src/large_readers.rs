@@ -12,6 +12,8 @@ use std::path::Path;
 
 use respare_publisher::directory::read_marker;
 use respare_publisher::error::{OutputError, Result};
+use respare_publisher::name::OutputName;
+use respare_types::Rank;
 
 use crate::workspace::{Entry, Workspace};
 
@@ -31,6 +33,21 @@ impl Workspace {
             return Ok(true);
         }
         self.create_marker(&staging.join(READS_NAME), "true").map(|()| false)
+    }
+
+    /// Fails at the cut at which `rank` still reads a large file that the job has renamed to `name`. No rollback to
+    /// that epoch could give it a working copy.
+    pub fn check_renamed_reader(&self, name: &OutputName, rank: Rank) -> Result<()> {
+        if self.find_entry(name)?.is_none_or(|entry| !self.is_large(entry.metadata.len())) {
+            return Ok(());
+        }
+        let message = format!(
+            "rank {rank} holds a file open for reading that the job has renamed to \"{name}\""
+        );
+        match self.report_missed_write(message) {
+            OutputError::Unprotected(_) => Ok(()),
+            error => Err(error),
+        }
     }
 
     /// Returns the error for a reader that misses a write, which `message` describes.

@@ -243,7 +243,15 @@ impl Workspace {
             // An unlinked working copy can have the inode number of an earlier original.
             && parse_path(old_path.as_os_str().as_bytes(), None, false).is_none()
             && (old_path.file_name() == name.as_path().file_name() || is_temporary_path(old_path));
-        Ok(is_renamed.then_some(new_name))
+        // A large file keeps its inode when its rename is published, so the markers can be those of its new name.
+        let has_moved = || {
+            let has_inode = |file: &fs::Metadata| file.ino() == inode && self.is_large(file.len());
+            Result::Ok(
+                self.find_published(&name)?.is_some_and(|file| has_inode(&file.metadata))
+                    && !old_path.symlink_metadata().is_ok_and(|file| has_inode(&file)),
+            )
+        };
+        Ok((is_renamed || has_moved()?).then_some(new_name))
     }
 
     /// Fails if `path`, which process `process_id` of `rank` holds open for reading, has a working copy

@@ -78,6 +78,7 @@ impl HeldInputs {
                         let Some(name) = workspace.read_new_name(Path::new(path), inode)? else {
                             continue;
                         };
+                        workspace.check_renamed_reader(&name, rank)?;
                         let file_name = format!("{}{rank}-{kind}", workspace.get_holder_prefix());
                         let marker = workspace.get_holders_path(&name).join(file_name);
                         workspace.create_marker(&marker, name.as_path()).map(|()| marker)?

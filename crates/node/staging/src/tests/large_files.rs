@@ -45,7 +45,11 @@ proptest! {
 
     #[test]
     fn next_command_completes_a_killed_publication(script in generate_large_script(), point_index in 0..60usize) {
-        let scenario = Scenario::seal_script(&script);
+        let (last_edits, earlier_edits) = script.split_last().unwrap();
+        let mut scenario = Scenario::seal_script(&earlier_edits.to_vec());
+        scenario.publish_last().unwrap();
+        scenario.note_all_published();
+        scenario.seal_edits(last_edits);
         run_with_fault(point_index, crash, || scenario.publish_last());
         complete_last_publication(&scenario.directory.root).unwrap();
         scenario.assert_files_published();
