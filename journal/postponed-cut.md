@@ -52,7 +52,23 @@ One run each on a loaded host, with the checksum reads of ab02e507 still in plac
 | One shared file, ab02e507 | 37.2 | 1,077 | 155 |
 | postponed | 12.8 | 861 | 106 |
 
-What remains of the job's time is the reading of the closed restart.
+What remains of the job's time is the reading of the closed restart. Once large files are published without a read, and with the limits of the replay, one run each gives:
+
+| Restart | Job over `mpiexec`'s | Bytes written; read, over the restart's | From the close until it is saved |
+|---|---|---|---|
+| One file per rank | 1.08 (ab02e507: 3.0) | 1.02; 0 | 0.6 s |
+| One shared file | 1.21 (5.5) | 1.04; 0.03 | 1.05 s |
+| No output, as long as those | 1.24 | | |
+
+The load of the host was 100 to 200 and changed between these runs. A job that ends with its restart has it saved 14.2 s after the restart's start.
+
+## `respare plan`
+
+It adds the postponed segment, the copy of the new history at each seal, and that of the whole history at a recovery to Daly's formula. A simulation of epochs and failures agrees within 10%
+of the loss. One comparison with the benchmark, with 157 MB of open history and one kill, was inconclusive: `plan` gave a loss of 20%, and the runs 12% of the wall time and 25% of the loop.
+Their seals took 1.7 s instead of 0.5 s, with patches that were too small to be shared among the workers.
+
+The model shows a cost of the bound: one node needs 68 minutes for a restart of the whole production state, and the copy after 45 minutes then costs 24% of the goodput.
 
 ## Not covered
 

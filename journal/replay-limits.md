@@ -31,7 +31,8 @@ overwritten in place must not appear early. With that, no new file of over 16 Mi
 A pointer can then name a restart that is complete but later than the one that it meant. Skipping the pointer's versions until the file's true position was rejected: a running mean that
 is overwritten throughout the epoch would hold back every pointer, while the old restarts that those name are removed or replaced.
 
-If the epoch's cut falls into an overwrite, the file's last content is itself torn, and it appears before the earlier pointers. The [postponed cut](postponed-cut.md) makes that rare.
+If the cut falls into an overwrite, the file's last content is itself torn. The first version of this change then showed it to the epoch's earlier pointers, in 4 of 5 runs of a chain without pauses.
+Such an epoch now shows only last versions, whose order is the complete restart, its pointer, and then the torn one. [One window remains](bugs/pointer-names-mixed-restart.md).
 
 ## Write reports
 
@@ -51,7 +52,16 @@ The gaps include 0.45 s for the save, and up to a step for the cut.
 
 ## What stands in the way of cheaper calls
 
-Not measured yet.
+A `stat` of an input takes 150 us on a local disk of a loaded host, in 35 system calls of the agent: 16 lookups, 8 to read the caller's start time, and 7 for the connection.
+The start time is now read at most every 10 ms, and a new marker no longer repeats the `mkdir` of its directory. The gain in time was below that host's noise.
+
+| Not done | Why |
+|---|---|
+| A kept connection | It saves about 5 of the agent's calls. The program would have one more descriptor, which `fork`, `close_range`, the descriptor limit and every image must handle. |
+| Reading each marker once per call | Only 2 of the 16 lookups repeat. The others are distinct markers, layers and parents. |
+| A kept descriptor of `tickets` | A client that caches the length would append at an old offset; the open is what refreshes it. |
+
+A repeated `stat` can reach 40 us only without a request: the preloaded library would keep the answer while the ticket counter is unchanged.
 
 A small file's life still costs about 100 requests. A trace of 320 files shows no dominant one: 50 kinds, of which none has 4%. Eight kinds of markers per name are each looked up,
 created or removed. The remedy is one record per name, which is a change of staging's design.

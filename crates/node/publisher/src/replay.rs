@@ -83,6 +83,9 @@ impl<'a> Replay<'a> {
         let limits = ReplayLimits::from_journal(journal);
         let costly_indexes = this.find_costly_lifetimes(limits.copied_file_bytes);
         if limits.advances_successors {
+            if this.may_announce_torn_file(&costly_indexes) {
+                return None;
+            }
             this.advance_successors(&costly_indexes);
         }
         this.complete_lifetimes(&costly_indexes);

@@ -34,7 +34,37 @@ fn has_new_data(lifetime: &Lifetime, step: &Step) -> bool {
             || step.get_length() >= get_initial_length(lifetime) + MIN_RECORD_BYTES)
 }
 
+/// Returns whether `step` can be that of a pointer or a marker.
+fn can_announce_data(step: &Step) -> bool {
+    // A shell's redirection ends without a reported close.
+    let is_superseded = !step.is_partial && !step.version.is_final;
+    get_end_length(step) < MIN_DATA_FILE_BYTES
+        && (step.version.is_closed || is_superseded || !step.version.is_write())
+}
+
 impl Replay<'_> {
+    /// Returns whether the epoch ends with writes to one of the lifetimes with `indexes`, and an intermediate
+    /// pointer can name what the program has overwritten in it. The seal can have found that file half-written, so
+    /// no such pointer may appear.
+    pub(super) fn may_announce_torn_file(&self, indexes: &HashSet<usize>) -> bool {
+        let is_intermediate = |step: &Step| can_announce_data(step) && !step.version.is_final;
+        let Some((intermediate_index, last_index)) = (self.steps.iter().rposition(is_intermediate))
+            .zip(self.steps.iter().rposition(can_announce_data))
+        else {
+            return false;
+        };
+        let trailing =
+            self.steps[last_index + 1..].iter().filter_map(|it| it.version.lifetime_index);
+        let trailing = HashSet::<_>::from_iter(trailing.filter(|index| {
+            indexes.contains(index) && self.lifetimes[*index].has_unsaved_overwrite
+        }));
+        self.steps[..intermediate_index].iter().any(|step| {
+            step.version.lifetime_index.is_some_and(|index| {
+                trailing.contains(&index) && has_new_data(&self.lifetimes[index], step)
+            })
+        })
+    }
+
     /// Drops the versions that writes have made of a log, unless a close follows them.
     pub(super) fn drop_open_log_versions(&mut self) {
         self.steps.retain(|step| {

@@ -54,6 +54,20 @@ fn marker_follows_the_successor_of_a_dropped_version() {
 }
 
 #[test]
+fn epoch_that_ends_in_an_overwrite_shows_no_earlier_pointer() {
+    let pointer = "open:pointer write:pointer:1 close:pointer";
+    let calls = format!(
+        "create:pointer create:a create:b write:a:2000000 {pointer} write:b:2000000 {pointer} overwrite:a"
+    );
+    assert_eq!(list_steps(&calls, SLOW_STEP_TIME), None);
+    let steps = list_steps(&format!("{calls} {pointer}"), SLOW_STEP_TIME).unwrap();
+    assert!(
+        steps.ends_with(&["a:2000000", "pointer:1", "b:2000000", "pointer:3"].map(String::from)),
+        "{steps:?}"
+    );
+}
+
+#[test]
 fn pointer_that_is_overwritten_in_place_never_appears_early() {
     let calls = "create:pointer write:pointer:8 create:restart overwrite:pointer";
     assert_eq!(list_steps(calls, SLOW_STEP_TIME).unwrap(), ["restart:0", "pointer:8"]);
