@@ -66,7 +66,8 @@ The load of the host was 100 to 200 and changed between these runs. A job that e
 
 It adds the postponed segment, the copy of the new history at each seal, and that of the whole history at a recovery to Daly's formula. A simulation of epochs and failures agrees within 10%
 of the loss. One comparison with the benchmark, with 157 MB of open history and one kill, was inconclusive: `plan` gave a loss of 20%, and the runs 12% of the wall time and 25% of the loop.
-Their seals took 1.7 s instead of 0.5 s, with patches that were too small to be shared among the workers.
+Their seals took 1.7 s instead of 0.5 s, with patches that were too small to be shared among the workers. In a second one, with one file of 184 MB, `plan` gave 19.4% and the runs 15.5%, with seals of
+0.8 s instead of 0.55 s. Each is one run on a loaded host.
 
 The model shows a cost of the bound: one node needs 68 minutes for a restart of the whole production state, and the copy after 45 minutes then costs 24% of the goodput.
 
