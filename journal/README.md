@@ -149,6 +149,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [The command lines of mpiexec and srun](drop-in-launcher.md)
 - [Repeating a command with `--run-id`](run-id.md)
 - [Seeing a running model](running-model.md)
+- [Checking a site](site-check.md)
 - [Moving a job to the next allocation](take-over.md)
 - [The end of a launch](launch-end-design.md)
 - [Who records the end of a job](job-ending.md)

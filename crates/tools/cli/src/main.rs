@@ -63,6 +63,8 @@ enum Command {
     Agent(agent::AgentArguments),
     /// Check that a program gives the same results when it is restored from checkpoints.
     Verify(verify::VerifyArguments),
+    /// In a batch job or with --hosts, check that a job on those hosts survives the kill of a node.
+    CheckSite(run::SiteArguments),
     /// Size a job before it runs: nodes, spares, memory, goodput and risk.
     Plan(plan::PlanArguments),
     /// Show the state of a running job.
@@ -211,6 +213,7 @@ fn run_command(matches: &clap::ArgMatches) -> anyhow::Result<ExitCode> {
             &arguments,
             matches.subcommand_matches("verify").expect("it was parsed"),
         ),
+        Command::CheckSite(arguments) => run::check_site(&arguments),
         Command::Plan(arguments) => plan::print_plan(&arguments),
         Command::Status(arguments) => monitor::print_status(&arguments),
         Command::Tail(arguments) => monitor::follow_output(&arguments),

@@ -194,6 +194,14 @@ impl Allocation {
         Ok(failed_names)
     }
 
+    /// Returns `srun` with the options for one task on the node `node_name`, if the job has that.
+    pub fn create_node_step(&self, node_name: &str, step_name: &str) -> Option<Command> {
+        let node = self.nodes.iter().find(|node| node.name == node_name)?;
+        let mut srun = create_component_step(std::slice::from_ref(node), step_name);
+        srun.arg("--export=ALL");
+        Some(srun)
+    }
+
     /// Returns whether `probe` succeeds.
     fn finish_probe(&mut self, probe: Child) -> io::Result<bool> {
         let output = probe.wait_with_output()?;

@@ -119,7 +119,7 @@ fn check_own_options(words: &[String]) -> anyhow::Result<()> {
 }
 
 /// Omits the usage, which would be that of another command.
-fn format_first_line(error: &clap::Error) -> String {
+pub fn format_first_line(error: &clap::Error) -> String {
     let text = error.to_string();
     text.lines().next().unwrap_or_default().trim_start_matches("error: ").to_owned()
 }

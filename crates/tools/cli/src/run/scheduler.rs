@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::path::Path;
+use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{bail, ensure};
@@ -53,6 +54,9 @@ pub trait Scheduler {
     fn exclude_failed_launch(&mut self) -> anyhow::Result<bool> {
         Ok(false)
     }
+
+    /// Returns a command whose further arguments are a program to run on `host`, and words that need no quotes.
+    fn create_host_command(&self, host: &str) -> anyhow::Result<Command>;
 
     fn list_stderr_writers(&self) -> Vec<StderrWriter>;
 

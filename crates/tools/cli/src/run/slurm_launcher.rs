@@ -119,6 +119,11 @@ impl Scheduler for SlurmSteps {
         Ok(self.allocation.get_node_count() < node_count)
     }
 
+    fn create_host_command(&self, host: &str) -> anyhow::Result<std::process::Command> {
+        let step = self.allocation.create_node_step(host, "respare-command");
+        step.with_context(|| format!("the allocation has no node {host}"))
+    }
+
     fn list_stderr_writers(&self) -> Vec<StderrWriter> {
         self.steps.iter().filter_map(|step| Some(StderrWriter::Srun(step.id()? as i32))).collect()
     }

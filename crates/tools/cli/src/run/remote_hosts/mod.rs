@@ -127,8 +127,7 @@ impl RemoteHosts {
         if !is_this_host(name) {
             let executable = std::env::current_exe()?.to_string_lossy().into_owned();
             let has_shell = !self.remote_start[0].ends_with(pbs::REMOTE_START_PROGRAM);
-            command = Command::new(&self.remote_start[0]);
-            command.args(&self.remote_start[1..]).arg(name);
+            command = self.create_host_command(name)?;
             command.arg(if has_shell { shlex::try_quote(&executable)?.into() } else { executable });
         }
         let launcher = (self.launcher_ips[index], port).into();
@@ -263,6 +262,15 @@ impl Scheduler for RemoteHosts {
             join_all(self.relays.iter_mut().map(StderrRelay::wait_for_end)).await;
             true
         })
+    }
+
+    fn create_host_command(&self, host: &str) -> anyhow::Result<Command> {
+        if is_this_host(host) {
+            return Ok(Command::new("env"));
+        }
+        let mut command = Command::new(&self.remote_start[0]);
+        command.args(&self.remote_start[1..]).arg(host);
+        Ok(command)
     }
 
     fn list_stderr_writers(&self) -> Vec<StderrWriter> {
