@@ -29,9 +29,12 @@ survives would end the ranks' stderr, and look like the exit of all agents.
 ## The loss of the first host
 
 PBS discards the job 310 s later. Each agent keeps an idle connection to the launcher, with keepalives, which costs no wake-up of
-a process. When that breaks, the agent asks for a stop only if another member has answered and the launcher then still does not,
-and sends the request to that member. A request to its own agent would wait there during an outage of the whole network,
-and stop a healthy job afterwards.
+a process. When that breaks, the agent asks for a stop only after three failed connections in a row, during which another
+member answers and shows no member on the first host. It sends the request to that member. A request to its own agent would wait
+there during an outage of the whole network, and stop a healthy job afterwards.
+
+The first version needed only one answer of a member and one failed connection. On OpenPBS, it stopped a healthy job at the end of
+a 40 s outage of all links, presumably because the routes between hosts return at different times.
 
 ## Results on OpenPBS 23.06, with 6 hosts in namespaces; one run each
 

@@ -155,6 +155,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     if let Some(placement) = placement.as_ref().filter(|it| it.is_pbs_job) {
         let watcher = FirstHostWatcher {
             launcher: placement.launcher,
+            launcher_host_name: placement.launcher_host_name.clone(),
             secret: Secret::from_bytes(&secret),
             address,
             stop_signal: options.stop_signal,

@@ -19,11 +19,14 @@ use super::ConnectionRequest;
 
 /// The failure timeouts before the first keepalive, and the number of keepalives.
 const KEEPALIVE_COUNT: u32 = 3;
+/// The connections to the launcher that must fail in a row. At the end of an outage, routes return one by one.
+const MIN_FAILURE_COUNT: u32 = 3;
 /// The members that are asked at once, since some can be lost too.
 const WITNESS_COUNT: usize = 4;
 
 pub struct FirstHostWatcher {
     pub launcher: SocketAddr,
+    pub launcher_host_name: String,
     pub secret: Secret,
     /// This agent's.
     pub address: SocketAddr,
@@ -32,39 +35,50 @@ pub struct FirstHostWatcher {
 }
 
 impl FirstHostWatcher {
-    /// Runs until the job has the request, or another launch has the job.
+    /// Runs until the job has the request.
     pub fn watch_launcher(&self) -> anyhow::Result<()> {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            // Unless another member has answered just before, it can be this host that is cut off.
-            let mut witness: Option<(SocketAddr, AdminRequest)> = None;
+            let mut failure_count = 0;
             loop {
-                match self.connect_to_launcher().await {
-                    Ok(mut stream) => _ = stream.read_u8().await,
-                    Err(_) => {
-                        if let Some((address, request)) = witness {
+                failure_count = match self.connect_to_launcher().await {
+                    Ok(mut stream) => {
+                        let _ = stream.read_u8().await;
+                        0
+                    }
+                    Err(_) => failure_count + 1,
+                };
+                match self.find_loss_witness().await {
+                    None => failure_count = 0,
+                    Some((address, state)) => {
+                        let request = create_stop_request(
+                            self.stop_signal,
+                            state.retired_launches.len(),
+                            false,
+                        );
+                        if request.is_logged(&state) {
+                            return Ok(());
+                        }
+                        if failure_count >= MIN_FAILURE_COUNT {
                             self.fetch_state(address, request).await;
                         }
                     }
                 }
                 tokio::time::sleep(self.failure_timeout).await;
-                witness = None;
-                let Some(own_state) = self.fetch_state(self.address, AdminRequest::Status).await
-                else {
-                    continue;
-                };
-                let Some((address, state)) = self.find_witness(&own_state).await else { continue };
-                let request =
-                    create_stop_request(self.stop_signal, state.retired_launches.len(), false);
-                if request.is_logged(&state) {
-                    return Ok(());
-                }
-                // A launch that waits for its take-over, or has been taken over, does not limit the job.
-                let mut members = state.members.values();
-                witness = members
-                    .any(|it| it.peer.address == self.address && it.launch == state.launch)
-                    .then_some((address, request));
             }
         })
+    }
+
+    /// Returns another member with its state, if that shows this agent in the launch that has the job, and
+    /// no member on the first host. Without such an answer, it can be this host that is cut off.
+    async fn find_loss_witness(&self) -> Option<(SocketAddr, JobState)> {
+        let shows_loss = |state: &JobState| {
+            let members = || state.members.values();
+            members().any(|it| it.peer.address == self.address && it.launch == state.launch)
+                && members().all(|member| member.host_name != self.launcher_host_name)
+        };
+        let own_state =
+            self.fetch_state(self.address, AdminRequest::Status).await.filter(shows_loss)?;
+        self.find_witness(&own_state).await.filter(|(_, state)| shows_loss(state))
     }
 
     async fn connect_to_launcher(&self) -> anyhow::Result<TcpStream> {

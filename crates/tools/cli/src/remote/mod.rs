@@ -52,6 +52,7 @@ pub struct Placement {
     pub own_ip: IpAddr,
     /// Takes a [`ConnectionRequest`].
     pub launcher: SocketAddr,
+    pub launcher_host_name: String,
     pub is_pbs_job: bool,
     /// The CPUs that the scheduler has allocated on each host.
     pub cpu_count: Option<usize>,

@@ -15,12 +15,24 @@ for host_count in 4 1; do
     expect_equal "restart at the margin, with $host_count hosts" "$(cat restart)" stopped
 done
 
+# A launcher that cannot be reached, as at the end of an outage, does not show that its host is lost.
 cd "$(mktemp -d "$work_directory/launch.XXXX")"
 enter_pbs_job 4 "tolerate_node_failures = all" "Resource_List.walltime = 01:00:00"
 "${run[@]}" -- "$model" endless > /dev/null &
 wait_until has_event_count events epoch_saved 1
+kill -KILL $!
+sleep 10
+expect_equal "signals without the launcher" "$(grep -c signal_forwarded events)" 0
+respare stop --signal USR1 > /dev/null || true
+wait_until has_no_process n{0..3}
+
+cd "$(mktemp -d "$work_directory/launch.XXXX")"
+"${run[@]}" -- "$model" endless > /dev/null &
+wait_until has_event_count events epoch_saved 1
 power_off n0
-wait_until has_event_count events signal_forwarded 1
+wait_until has_event_count events node_fenced 1
+# The keepalives and the confirmations can take as long as one wait_until.
+(wait_until has_event_count events signal_forwarded 1) || wait_until has_event_count events signal_forwarded 1
 wait_until has_no_process n{1..3}
 expect_equal "restart after the loss of the first host" "$(cat restart)" stopped
 [ "$failure_count" = 0 ]

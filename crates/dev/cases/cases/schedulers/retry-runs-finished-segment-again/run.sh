@@ -57,6 +57,19 @@ for _ in 1 2; do
 done
 expect_equal "runs after the stop flag" "$(grep -c "all ranks are computing" stderr)" 2
 
+# An unmodified program cannot read the flag, which the loss of the spare sets here.
+enter_launch_directory unread-flag
+close_gate 5
+"$respare" run --ranks 1 --parity 1 --spares 1 --min-extra-nodes 3 --events events --run-id key -- "$model" > /dev/null 2> stderr &
+wait_until has_event_count events epoch_saved 1
+spare=$(sed -n '/"role":"spare"/s/.*"node":\([0-9]*\).*/\1/p' events)
+kill -KILL "$(sed -n "/node_started.*\"node\":$spare,/s/.*\"pid\":\([0-9]*\).*/\1/p" events)"
+wait_until grep -q "cannot see the request to stop" stderr
+open_gates
+wait $!
+expect_equal "stdout after an unread flag" "$(describe_run key "$model")" "$expected"
+expect_equal "runs after an unread flag" "$(cat restart)" complete
+
 enter_launch_directory killed
 start_held_run key "$model"
 kill -KILL $!

@@ -169,6 +169,7 @@ impl RemoteHosts {
                 host_name: host.name.clone(),
                 own_ip: stream.peer_addr()?.ip().to_canonical(),
                 launcher: SocketAddr::new(stream.local_addr()?.ip().to_canonical(), port),
+                launcher_host_name: crate::host::get_host_name(),
                 is_pbs_job: self.pbs_job_id.is_some(),
                 cpu_count: self.cpu_count.map(|count| count as usize),
             };
