@@ -99,6 +99,13 @@ impl Workspace {
         self.replace_marker(&path.with_extension(ORIGINAL_EXTENSION), inode.to_string())
     }
 
+    /// Call it before `copy` replaces the working copy `entry`, which can be a link of its original.
+    pub fn inherit_original(&self, entry: &Entry, copy: &Path) -> Result<()> {
+        let get_path = |inode| self.get_copy_marker_path(inode).with_extension(ORIGINAL_EXTENSION);
+        let Some(original) = read_marker(&get_path(entry.metadata.ino()))? else { return Ok(()) };
+        self.replace_marker(&get_path(copy.metadata().context("inspect", copy)?.ino()), original)
+    }
+
     /// Removes the markers of the published file with `inode`, once the working copy `name` is evicted.
     pub fn remove_copy_markers(&self, name: &OutputName, inode: u64) -> Result<()> {
         let path = self.get_copy_marker_path(inode);
@@ -243,14 +250,14 @@ impl Workspace {
     /// that has changed.
     pub fn check_reader(&self, path: &Path, process_id: u32, rank: Rank) -> Result<()> {
         if let Some(name) = self.find_changed_rename(path, process_id)? {
-            return Err(OutputError::Unprotected(format!(
+            return Err(self.report_missed_write(format!(
                 "rank {rank} holds an input open for reading that the job has renamed to \"{name}\", \
                  and would not see how that file has changed since; close it before the rename"
             )));
         }
         let name = self.find_changed_copy(path)?.filter(|_| !is_flock_command(process_id));
         let Some(name) = name else { return Ok(()) };
-        Err(OutputError::Unprotected(format!(
+        Err(self.report_missed_write(format!(
             "rank {rank} holds {} open for reading, and would not see what another process has \
              written to \"{name}\" since; open it after the first write, or for reading and \
              writing, or close it before that write",
@@ -263,7 +270,7 @@ impl Workspace {
         let mappings = tolerate_exit(list_file_mappings(process_id), process_id)?;
         for path in BTreeSet::from_iter(mappings.into_iter().map(|mapping| mapping.path)) {
             if let Some(name) = self.find_changed_copy(&path)? {
-                return Err(OutputError::Unprotected(format!(
+                return Err(self.report_missed_write(format!(
                     "rank {rank} has mapped {} through a read-only descriptor, so the mapping \
                      misses what the job has written to \"{name}\" since; map it through a \
                      descriptor that is open for reading and writing",
@@ -317,6 +324,9 @@ impl Workspace {
         copy: &Entry,
         original: &Entry,
     ) -> Result<bool> {
+        if copy.is_same_file(original) {
+            return Ok(true);
+        }
         let mut change_time = ChangeTime::from_pair(&copy.metadata, &original.metadata);
         let mut copies = self.unchanged_copies.lock().expect("only the output thread locks it");
         let previous = copies.remove(name);
@@ -349,14 +359,14 @@ pub fn tolerate_exit<T>(list: io::Result<Vec<T>>, process_id: u32) -> Result<Vec
 }
 
 /// Fails if process `process_id` maps `original`, whose working copy it opens for writing.
-pub fn check_unmapped(original: &Entry, process_id: u32) -> Result<()> {
+pub fn check_unmapped(workspace: &Workspace, original: &Entry, process_id: u32) -> Result<()> {
     if original.layer == Layer::Staged {
         return Ok(());
     }
     let path = original.path.canonicalize().context("resolve", &original.path)?;
     let mappings = tolerate_exit(list_file_mappings(process_id), process_id)?;
     if mappings.iter().any(|mapping| mapping.path == path) {
-        return Err(OutputError::Unprotected(format!(
+        return Err(workspace.report_missed_write(format!(
             "a rank has mapped {} through a read-only descriptor and now opens it for writing, so \
              the mapping would keep the old content; map it through a descriptor that is open for \
              reading and writing",
