@@ -43,7 +43,8 @@ a 40 s outage of all links, presumably because the routes between hosts return a
 | No `tolerate_node_failures` | Status 2, with the directive |
 | Power loss of a worker | Recovered, status 0, the result of `mpiexec` |
 | `walltime=40`, `--stop-margin 25s` | Each rank got one SIGUSR1, and the restart was published |
-| Power loss of the first host | The restart was published after 22 s, and no process remained |
+| Power loss of the first host | The restart was published after 39 s (22 s in the first version) |
+| All links down for 40 s, twice | No stop signal, status 0, and the history of `mpiexec` |
 | `qdel`, with and without a trap in the script | Each rank got one SIGTERM, and the restart was published |
 | `qsig -s SIGUSR1`, with a trap in the script | PBS ended the job with 266. The signal kills the login shell that runs the script, which no command can prevent. |
 
