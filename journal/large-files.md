@@ -38,6 +38,9 @@ A rename by a link seemed invisible to the guards of readers, which find a held 
 and the next write replaced its markers with those of the new name. A reader that held the old name then missed that write silently. `read_new_name` now
 follows such a file, and the cut at which a renamed output is still held rolls back, since no later rollback could repair it.
 
+Those guards also compare the held file with its working copy, which misses a write whose file is removed before the reader closes it. A test showed old bytes
+with status 0. For an output, the reader is now reported as soon as the file has had a working copy. An input still has only the comparison.
+
 ## Measurements
 
 `measure_output.py RESPARE SCENARIO cache_mb=40`, 8 workers, one run each on a loaded host. Bytes are per byte that the program writes.

@@ -185,6 +185,9 @@ impl Workspace {
             result => result.transpose()?.flatten(),
         };
         let Some(metadata) = metadata.filter(fs::Metadata::is_file) else { return Ok(None) };
+        if let name @ Some(_) = self.find_writable_output(&metadata)? {
+            return Ok(name);
+        }
         let Some([name, copy_name]) = self.read_copy_names(metadata.ino())? else {
             return Ok(None);
         };
@@ -213,6 +216,9 @@ impl Workspace {
             let Some(Ok(metadata)) = (descriptor.path == path).then(|| link.metadata()) else {
                 continue;
             };
+            if let name @ Some(_) = self.find_writable_output(&metadata)? {
+                return Ok(name);
+            }
             let Some(name) = self.find_new_name(old_path, metadata.ino())? else { continue };
             let original = Entry { layer: Layer::Input, path: link, metadata };
             match self.find_entry(&name)?.filter(|entry| entry.metadata.is_file()) {

@@ -7,7 +7,7 @@ from harness import Job
 from verdict import compare_values, exit_with_result, require_precondition
 
 build_directory, work_directory, model = sys.argv[1:]
-for variant in ("close", "hold", "rename", "input"):
+for variant in ("close", "hold", "remove", "rename", "input"):
     history = pathlib.Path(work_directory, variant, "history")
     first_path = history.with_name("first") if variant in ("rename", "input") else history
     if variant == "input":
@@ -26,13 +26,13 @@ for variant in ("close", "hold", "rename", "input"):
     job.open_gates(8)
     job.wait_until(lambda: history.exists() and history.stat().st_nlink == 1)
     job.open_gates(10)
-    job.wait_until(lambda: history.read_bytes()[:1] == b"b")
+    job.wait_until(lambda: variant == "remove" or history.read_bytes()[:1] == b"b")
     if variant == "input":
         compare_values("input: status", 2, job.wait_for_exit())
         compare_values("input: stdout", "", job.stdout_path.read_text())
         continue
     compare_values(f"{variant}: status", 0, job.wait_for_exit())
     compare_values(f"{variant}: stdout", "b\n", job.stdout_path.read_text())
-    compare_values(f"{variant}: first byte", b"b", history.read_bytes()[:1])
+    compare_values(f"{variant}: first byte", variant != "remove" and b"b", history.exists() and history.read_bytes()[:1])
     compare_values(f"{variant}: rollbacks", 1, len(job.read_events("recovery_completed")))
 exit_with_result()

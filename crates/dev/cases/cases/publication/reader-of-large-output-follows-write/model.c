@@ -1,6 +1,7 @@
 /* Rank 0 writes 17 MiB, and opens that file for reading in step 5. In step 10 rank 1 increments its first byte.
  * Rank 0 then prints that byte, and with the argument "close" closes the file. With "rename", the file has
- * another name until step 8. With "input", that file also exists before the job. */
+ * another name until step 8. With "input", that file also exists before the job. With "remove",
+ * rank 0 removes the file before it closes it. */
 #include "unmodified.h"
 
 int main(int argc, char **argv) {
@@ -24,6 +25,7 @@ int main(int argc, char **argv) {
         if (step == 12 && !rank) {
             REQUIRE(pread(reader, &byte, 1, 0) == 1);
             printf("%c\n", byte);
+            if (is_variant("remove")) REQUIRE(!unlink("history") && !close(reader));
             if (is_variant("close")) REQUIRE(!close(reader));
         }
     }
