@@ -34,7 +34,7 @@ fn list_steps(calls: &str, step_time: Option<Duration>) -> Option<Vec<String>> {
     }
     let changes = Vec::from_iter(lengths.into_iter().map(|(name, length)| {
         let extents = vec![crate::record::Extent { offset: 0, length, checksum: 0 }];
-        let content = Content { extents, storage: Storage::Inline(Vec::new()) };
+        let content = Content::from_extents(extents, Storage::Inline(Vec::new()));
         let kind = ChangeKind::Replace { content, attributes: ATTRIBUTES };
         Change::new(OutputName::parse(name).unwrap(), kind, History::default(), None)
     }));
@@ -51,6 +51,20 @@ fn marker_follows_the_successor_of_a_dropped_version() {
     // The plans of earlier releases.
     assert_eq!(list_steps(overwritten, None).unwrap(), ["ready:0", "a:2000001"]);
     assert_eq!(list_steps(large, None).unwrap(), ["a:20000000", "ready:0", "a:20000001"]);
+}
+
+#[test]
+fn epoch_that_ends_in_an_overwrite_shows_no_earlier_pointer() {
+    let pointer = "open:pointer write:pointer:1 close:pointer";
+    let calls = format!(
+        "create:pointer create:a create:b write:a:2000000 {pointer} write:b:2000000 {pointer} overwrite:a"
+    );
+    assert_eq!(list_steps(&calls, SLOW_STEP_TIME), None);
+    let steps = list_steps(&format!("{calls} {pointer}"), SLOW_STEP_TIME).unwrap();
+    assert!(
+        steps.ends_with(&["a:2000000", "pointer:1", "b:2000000", "pointer:3"].map(String::from)),
+        "{steps:?}"
+    );
 }
 
 #[test]
