@@ -16,6 +16,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [The cost of the fixes after 0.3.0](cost-of-bug-fixes.md)
 - [The cost of the fixes after 4d09dfa5](cost-of-fixes-after-4d09dfa5.md)
 - [Figures of release 0.1](figures-0.1.md)
+- [Figures of releases 0.2 and 0.3](figures-0.2-0.3.md)
 - [Goodput of 1,000 ranks over an hour](goodput-hour.md)
 - [Measuring process images](image-measurements.md)
 - [Trials on models that we did not write](real-models.md)
