@@ -29,9 +29,12 @@ survives would end the ranks' stderr, and look like the exit of all agents.
 ## The loss of the first host
 
 PBS discards the job 310 s later. Each agent keeps an idle connection to the launcher, with keepalives, which costs no wake-up of
-a process. When that breaks, the agent asks for a stop only if another member has answered and the launcher then still does not,
-and sends the request to that member. A request to its own agent would wait there during an outage of the whole network,
-and stop a healthy job afterwards.
+a process. When that breaks, the agent asks for a stop only after three failed connections in a row, during which another
+member answers and shows no member on the first host. It sends the request to that member. A request to its own agent would wait
+there during an outage of the whole network, and stop a healthy job afterwards.
+
+The first version needed only one answer of a member and one failed connection. On OpenPBS, it stopped a healthy job at the end of
+a 40 s outage of all links, presumably because the routes between hosts return at different times.
 
 ## Results on OpenPBS 23.06, with 6 hosts in namespaces; one run each
 
@@ -40,7 +43,8 @@ and stop a healthy job afterwards.
 | No `tolerate_node_failures` | Status 2, with the directive |
 | Power loss of a worker | Recovered, status 0, the result of `mpiexec` |
 | `walltime=40`, `--stop-margin 25s` | Each rank got one SIGUSR1, and the restart was published |
-| Power loss of the first host | The restart was published after 22 s, and no process remained |
+| Power loss of the first host | The restart was published after 39 s (22 s in the first version) |
+| All links down for 40 s, twice | No stop signal, status 0, and the history of `mpiexec` |
 | `qdel`, with and without a trap in the script | Each rank got one SIGTERM, and the restart was published |
 | `qsig -s SIGUSR1`, with a trap in the script | PBS ended the job with 266. The signal kills the login shell that runs the script, which no command can prevent. |
 

@@ -185,6 +185,9 @@ impl Workspace {
             result => result.transpose()?.flatten(),
         };
         let Some(metadata) = metadata.filter(fs::Metadata::is_file) else { return Ok(None) };
+        if let name @ Some(_) = self.find_writable_output(&metadata)? {
+            return Ok(name);
+        }
         let Some([name, copy_name]) = self.read_copy_names(metadata.ino())? else {
             return Ok(None);
         };
@@ -213,6 +216,9 @@ impl Workspace {
             let Some(Ok(metadata)) = (descriptor.path == path).then(|| link.metadata()) else {
                 continue;
             };
+            if let name @ Some(_) = self.find_writable_output(&metadata)? {
+                return Ok(name);
+            }
             let Some(name) = self.find_new_name(old_path, metadata.ino())? else { continue };
             let original = Entry { layer: Layer::Input, path: link, metadata };
             match self.find_entry(&name)?.filter(|entry| entry.metadata.is_file()) {
@@ -243,7 +249,15 @@ impl Workspace {
             // An unlinked working copy can have the inode number of an earlier original.
             && parse_path(old_path.as_os_str().as_bytes(), None, false).is_none()
             && (old_path.file_name() == name.as_path().file_name() || is_temporary_path(old_path));
-        Ok(is_renamed.then_some(new_name))
+        // A large file keeps its inode when its rename is published, so the markers can be those of its new name.
+        let has_moved = || {
+            let has_inode = |file: &fs::Metadata| file.ino() == inode && self.is_large(file.len());
+            Result::Ok(
+                self.find_published(&name)?.is_some_and(|file| has_inode(&file.metadata))
+                    && !old_path.symlink_metadata().is_ok_and(|file| has_inode(&file)),
+            )
+        };
+        Ok((is_renamed || has_moved()?).then_some(new_name))
     }
 
     /// Fails if `path`, which process `process_id` of `rank` holds open for reading, has a working copy
