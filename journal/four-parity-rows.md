@@ -49,6 +49,8 @@ each, alternating, on an idle host with 32 cores. The last row is one job each o
 
 With 32 workers of 50 MiB on links of 12 MB/s, a full blocking save took 9.2 s instead of 7.3, and a rebuild 8.8 s instead of 6.8; one job each.
 
+1,000 workers of 16 MiB on one host saved their first epoch, which has no extra rows, in 3.6 to 4.1 s, and the next two in 5.3 to 8.5 s; three jobs.
+
 **The aim of 1.1 times the cost is missed at these sizes.** Four rows cost little. A profile puts the rest into small messages: each codeword is a transfer of its own, which
 opens, checks and closes a stream per peer and thread. That is at most 65 us per stream and codeword, and does not grow with the shard. On a link, each codeword is also a barrier,
 and a parity node receives P / (P - 1) shards. For 64 GB, 32 threads and P = 32, this projects to 4 CPU seconds on top of about 41 x 1.06, so 1.15 times the encoding
