@@ -58,6 +58,18 @@ and 1.1 times a checkpoint's cost. That is not measured, and `plan` omits it.
 
 It is the default nevertheless: where the ratio is large, the difference is a tenth of a CPU second per node and epoch, and it makes a lost run 8 times rarer.
 
+## The control plane
+
+`measure_loads` of the simulator, changed to 256 ranks per node, stripes of 128 and two extra rows, counts this for the busiest node in the second epoch. It is one run per size, without faults.
+
+| Workers; ranks | Messages | Bytes | Reports read |
+|---|---|---|---|
+| 128; 32,768 | 8,257 | 2.5 MB | 61,000 |
+| 256; 65,536 | 15,194 | 2.7 MB | 183,000 |
+| 512; 131,072 | 31,167 | 4.0 MB | 455,000 |
+
+Messages and bytes grow no faster than the job. The reports that the leader's decisions read grow 2.5 to 3 times per doubling; the cause was not examined.
+
 ## Not built
 
 - All codewords in one transfer, with a matrix per segment index. It removes the fixed cost and the barriers.
