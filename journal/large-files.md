@@ -16,7 +16,6 @@ A file of over 16 MiB is *large*. Smaller files keep their path, because the gua
 | The last epoch links a large file, whatever has changed. | The comparison needed the write log, which ends with its rank. If the publisher must keep the inode, it compares, after the plan is stored. |
 | A comparison starts with 16 blocks. If all differ, all candidates count as changed. | An overwritten restart was read twice to learn that it is new. |
 | A rename links the sealed or published inode, and `stat` uses it (`sealed_copies.rs`). | The next open still gets its own inode. |
-| A read-only open uses the published file (`large_readers.rs`). | A reader followed later writes. Now the first missed write rolls the job back, and turns the copies on again. |
 | All workers copy (`spread_copies.rs`), at a seal and for restored images (`restored_files.rs`). | A round gains two exchanges if it has such a copy. The owner checks that the synced parts cover the target. |
 
 ## Rejected
@@ -29,17 +28,16 @@ A file of over 16 MiB is *large*. Smaller files keep their path, because the gua
   the kernel's count of written bytes, which does not.
 - **Linking logs in the last epoch.** It was built; with a threshold of 0, a log that was rotated before its publication then lost its last lines. A file that was opened
   with `O_APPEND` is still compared.
-- **Status 2 for a reader that misses a write.** It was built first. Whether the reader got the published file depends on the epochs' timing, so a program
-  that worked could stop after hours.
+- **No copy for a read-only open of a large output.** It was built, first with status 2 for a reader that misses a write, then with one rollback (commit 6a5d90ab).
+  The guards compare files at a cut or a close, so they missed a write whose file was then removed; that was repaired. But the program gets old bytes before any guard
+  runs, and random calls that check what they read aborted. Whether a reader gets the published file depends on the epochs' timing, so a program that worked could
+  fail after hours. A safe version must make the first writer wait until the readers of all nodes have switched to the copy.
 
 ## A wrong guess
 
 A rename by a link seemed invisible to the guards of readers, which find a held file's new name by its inode number. But the inode now outlives the rename,
 and the next write replaced its markers with those of the new name. A reader that held the old name then missed that write silently. `read_new_name` now
-follows such a file, and the cut at which a renamed output is still held rolls back, since no later rollback could repair it.
-
-Those guards also compare the held file with its working copy, which misses a write whose file is removed before the reader closes it. A test showed old bytes
-with status 0. For an output, the reader is now reported as soon as the file has had a working copy. An input still has only the comparison.
+follows such a file.
 
 ## Measurements
 
@@ -57,3 +55,21 @@ with status 0. For an output, the reader is now reported as soon as the file has
 The remaining bytes of a restart are those of an epoch that cuts it in half, which [the postponed cut](postponed-cut.md) avoids.
 
 With 4 workers at 20 MB/s, an open shared file of 130 MB and a kill every 8 s, each recovery now takes 4.1 to 4.5 s until the next step. One worker's copy needs 13 s.
+
+With the postponed cut too, at 4 workers, `cache_mb` of 8 to 20, and 10 or 20 MB/s per client. These are single runs on a host with a load of over 200, so only
+the bytes and large differences of time count.
+
+| Scenario | Build | Written | Read | Seconds after the last step | Recovery in seconds |
+|---|---|---|---|---|---|
+| 8 restart files of 25 MiB | ab02e507 | 1.13 | 2.11 | 28.8 | |
+| | now | 1.21 | 0.30 | 6.5 | |
+| One shared restart of 200 MiB | ab02e507 | 1.16 | 2.43 | 49.0 | |
+| | now | 1.08 | 0.14 | 1.0 | |
+| A shared open file of about 140 MB, one kill | ab02e507 | 3.67 | 4.58 | 21.5 | 16.9 |
+| | now | 3.47 | 2.16 | 4.9 | 6.7 |
+
+## What stands in the way
+
+- A recovery still copies every open output. Survivors would have to keep their inodes.
+- Outside a round, the output thread of one worker copies a large file: at an open, for a version that one epoch discards, and at the reset of regions.
+- A killed job can leave a link to a published file that it had renamed or inspected. The next job then rewrites that file in place, on one worker.

@@ -8,7 +8,6 @@ use std::fs::File;
 use std::io::ErrorKind;
 use std::sync::LazyLock;
 
-use respare_output_client::open_files::MAX_SMALL_FILE_BYTES;
 use respare_publisher::attributes::open_for_reading;
 use respare_publisher::error::{IoContext, IoTolerance, Result};
 use respare_publisher::file_system::is_shareable;
@@ -20,11 +19,9 @@ use crate::workspace::{Access, Workspace};
 /// Tests lower [`MAX_SMALL_BYTES`] with it, so that their files take the paths of large ones.
 const THRESHOLD_VARIABLE: &str = "RESPARE_TEST_MAX_SMALL_FILE_BYTES";
 
+/// The default takes milliseconds to read or to copy.
 pub static MAX_SMALL_BYTES: LazyLock<u64> = LazyLock::new(|| {
-    std::env::var(THRESHOLD_VARIABLE)
-        .ok()
-        .and_then(|text| text.parse().ok())
-        .unwrap_or(MAX_SMALL_FILE_BYTES)
+    std::env::var(THRESHOLD_VARIABLE).ok().and_then(|text| text.parse().ok()).unwrap_or(16 << 20)
 });
 
 impl Workspace {

@@ -3,7 +3,7 @@
 //! | Stage | Modules |
 //! |---|---|
 //! | Ranks write | `server`, `client`, `workspace`, `location`, `outside`, `histories`, `identities`, `journal`, `write_tickets`, `path_calls`, `listings`, `segments`, `respare-staging-preload` |
-//! | Output that a restore would falsify is refused | `unstaged`, `readers`, `large_readers`, `renamed_inputs`, `split_links`, `step_files` |
+//! | Output that a restore would falsify is refused | `unstaged`, `readers`, `renamed_inputs`, `split_links`, `step_files` |
 //! | Locks and exclusive creations exclude others | `file_locks`, `other_jobs` |
 //! | Calls that bypass glibc are trapped | `filter/` of `respare-staging-preload`, `static_tools` |
 //! | A repeated initialization sees its first files | `initialization`, `code_files` |
@@ -36,7 +36,6 @@ mod initialization;
 mod inode_history;
 mod journal;
 mod large_files;
-mod large_readers;
 mod launch_attributes;
 mod linked_inputs;
 mod linked_writes;

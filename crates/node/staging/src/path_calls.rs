@@ -306,7 +306,7 @@ impl Workspace {
                 forget_cached_content(&entry.path).map(|()| entry.path)?
             }
             // A reader follows later writes to the job's own file, whenever that was published.
-            Some(entry) if !(is_writing || self.needs_reader_copy(&entry)?) => entry.path,
+            Some(entry) if !(is_writing || self.is_own_output(&entry)?) => entry.path,
             Some(entry) if !is_writing => {
                 self.record_access(name, Access::Logged)?;
                 match self.reply_with_copy(name, &entry, true, process_id) {
@@ -351,7 +351,7 @@ impl Workspace {
         flags: i32,
         process_id: u32,
     ) -> Result<Reply> {
-        check_unmapped(self, entry, process_id)?;
+        check_unmapped(entry, process_id)?;
         let keeps_content = flags & libc::O_TRUNC == 0;
         self.check_outside_directory(&name.get_parent().unwrap_or_default())?;
         match keeps_content {

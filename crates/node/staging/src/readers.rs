@@ -185,9 +185,6 @@ impl Workspace {
             result => result.transpose()?.flatten(),
         };
         let Some(metadata) = metadata.filter(fs::Metadata::is_file) else { return Ok(None) };
-        if let name @ Some(_) = self.find_writable_output(&metadata)? {
-            return Ok(name);
-        }
         let Some([name, copy_name]) = self.read_copy_names(metadata.ino())? else {
             return Ok(None);
         };
@@ -216,9 +213,6 @@ impl Workspace {
             let Some(Ok(metadata)) = (descriptor.path == path).then(|| link.metadata()) else {
                 continue;
             };
-            if let name @ Some(_) = self.find_writable_output(&metadata)? {
-                return Ok(name);
-            }
             let Some(name) = self.find_new_name(old_path, metadata.ino())? else { continue };
             let original = Entry { layer: Layer::Input, path: link, metadata };
             match self.find_entry(&name)?.filter(|entry| entry.metadata.is_file()) {
@@ -264,14 +258,14 @@ impl Workspace {
     /// that has changed.
     pub fn check_reader(&self, path: &Path, process_id: u32, rank: Rank) -> Result<()> {
         if let Some(name) = self.find_changed_rename(path, process_id)? {
-            return Err(self.report_missed_write(format!(
+            return Err(OutputError::Unprotected(format!(
                 "rank {rank} holds an input open for reading that the job has renamed to \"{name}\", \
                  and would not see how that file has changed since; close it before the rename"
             )));
         }
         let name = self.find_changed_copy(path)?.filter(|_| !is_flock_command(process_id));
         let Some(name) = name else { return Ok(()) };
-        Err(self.report_missed_write(format!(
+        Err(OutputError::Unprotected(format!(
             "rank {rank} holds {} open for reading, and would not see what another process has \
              written to \"{name}\" since; open it after the first write, or for reading and \
              writing, or close it before that write",
@@ -284,7 +278,7 @@ impl Workspace {
         let mappings = tolerate_exit(list_file_mappings(process_id), process_id)?;
         for path in BTreeSet::from_iter(mappings.into_iter().map(|mapping| mapping.path)) {
             if let Some(name) = self.find_changed_copy(&path)? {
-                return Err(self.report_missed_write(format!(
+                return Err(OutputError::Unprotected(format!(
                     "rank {rank} has mapped {} through a read-only descriptor, so the mapping \
                      misses what the job has written to \"{name}\" since; map it through a \
                      descriptor that is open for reading and writing",
@@ -373,14 +367,14 @@ pub fn tolerate_exit<T>(list: io::Result<Vec<T>>, process_id: u32) -> Result<Vec
 }
 
 /// Fails if process `process_id` maps `original`, whose working copy it opens for writing.
-pub fn check_unmapped(workspace: &Workspace, original: &Entry, process_id: u32) -> Result<()> {
+pub fn check_unmapped(original: &Entry, process_id: u32) -> Result<()> {
     if original.layer == Layer::Staged {
         return Ok(());
     }
     let path = original.path.canonicalize().context("resolve", &original.path)?;
     let mappings = tolerate_exit(list_file_mappings(process_id), process_id)?;
     if mappings.iter().any(|mapping| mapping.path == path) {
-        return Err(workspace.report_missed_write(format!(
+        return Err(OutputError::Unprotected(format!(
             "a rank has mapped {} through a read-only descriptor and now opens it for writing, so \
              the mapping would keep the old content; map it through a descriptor that is open for \
              reading and writing",

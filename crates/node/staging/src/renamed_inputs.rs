@@ -14,7 +14,7 @@ use respare_output_client::open_files::{
     list_descriptors, list_file_mappings, strip_deleted_suffix,
 };
 use respare_publisher::directory::{list_directory, remove_file_if_present};
-use respare_publisher::error::Result;
+use respare_publisher::error::{OutputError, Result};
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_types::Rank;
@@ -78,7 +78,6 @@ impl HeldInputs {
                         let Some(name) = workspace.read_new_name(Path::new(path), inode)? else {
                             continue;
                         };
-                        workspace.check_renamed_reader(&name, rank)?;
                         let file_name = format!("{}{rank}-{kind}", workspace.get_holder_prefix());
                         let marker = workspace.get_holders_path(&name).join(file_name);
                         workspace.create_marker(&marker, name.as_path()).map(|()| marker)?
@@ -116,7 +115,7 @@ impl Workspace {
         if list_directory(&self.get_holders_path(name))?.iter().all(is_compared) {
             return Ok(());
         }
-        Err(self.report_missed_write(format!(
+        Err(OutputError::Unprotected(format!(
             "a rank has held or mapped an input that the job has renamed to \"{name}\", and would not \
              see how that file has changed since; unmap and close it before the rename"
         )))

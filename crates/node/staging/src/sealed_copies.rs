@@ -182,7 +182,6 @@ impl Workspace {
             // No seal has the version that the rename has made, so the journal may have to save it.
             let keeps_content = keeps_content || self.is_moved_link(name, &entry)?;
             let copy = self.create_temporary_copy(&entry.path, &entry, keeps_content)?;
-            self.mark_writable_output(name, &entry)?;
             self.inherit_original(&entry, &copy)?;
             replace_working_copy(&copy, &entry.path)
         })?;

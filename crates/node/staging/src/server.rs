@@ -406,10 +406,7 @@ impl Server {
                 }
                 self.file_locks.record_seal(epoch, is_final);
                 self.write_monitor.record_seal();
-                match timeline.request_seal(epoch, is_final, &mut self.clients) {
-                    result @ Err(OutputError::Outdated(_)) => self.report_round_failure(result),
-                    result => result?,
-                }
+                timeline.request_seal(epoch, is_final, &mut self.clients)?;
             }
             (Command::Discard { epoch }, Some(timeline)) => timeline.abort_seal(epoch),
             (Command::FinishCopies { generation, parts }, Some(timeline))

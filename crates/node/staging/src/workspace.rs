@@ -612,7 +612,6 @@ impl Workspace {
             if entry.is_special_file() {
                 return fs::hard_link(&entry.path, &path).context("link", &entry.path);
             } else if !entry.metadata.is_symlink() {
-                self.mark_writable_output(name, entry)?;
                 return self.link_new_copy(name, entry, keeps_content);
             }
             self.create_marker(&path, read_marker(&entry.path)?.ok_or(refuse(libc::ENOENT))?)

@@ -9,8 +9,6 @@ use std::{fs, io};
 
 use crate::maps::{MapsEntry, iterate_entries};
 
-/// Up to this length, a file takes milliseconds to read or to copy. Staging avoids both for a larger one.
-pub const MAX_SMALL_FILE_BYTES: u64 = 16 << 20;
 /// The start of the name of a generation's staging directory; the number follows.
 pub const GENERATION_PREFIX: &str = "generation-";
 /// The subdirectory with a generation's working copies.

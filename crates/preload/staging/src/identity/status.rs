@@ -163,34 +163,19 @@ pub(super) unsafe fn read_extended_status(
     Ok(message.identity.id)
 }
 
-/// Returns the numbers that the agent has assigned, if `descriptor` refers to a working copy, or to a large
-/// published file, of which a reader gets no copy.
+/// Returns the numbers that the agent has assigned, if `descriptor` refers to a working copy.
 #[inline(never)]
 pub(super) fn find_working_copy(descriptor: c_int) -> FileId {
-    /// As in `open_files.rs` of `respare-output-client`.
-    const MAX_SMALL_FILE_BYTES: i64 = 16 << 20;
     #[inline(never)]
     fn request_id(path: &PathBuffer) -> FileId {
         let _call = ForwardedCall::begin();
         let mut message = Message::new();
         let _ = forward_call(&mut message, PathCall::INSPECT_LINK, path.as_c_str());
-        // The program can have given the name of a published file to another one.
-        let is_same_file = is_staging_path(path) || message.get_path() == Some(path.as_c_str());
-        if is_same_file { message.identity.id } else { FileId::default() }
-    }
-    #[inline(never)]
-    fn is_large_file(descriptor: c_int) -> bool {
-        kernel::read_status(descriptor).is_ok_and(|status| {
-            has_type(status.st_mode, libc::S_IFREG) && status.st_size > MAX_SMALL_FILE_BYTES
-        })
+        message.identity.id
     }
     let mut path = allocate_path();
     kernel::read_descriptor_path(descriptor, &mut path);
-    if is_staging_path(&path) || is_large_file(descriptor) {
-        request_id(&path)
-    } else {
-        FileId::default()
-    }
+    if is_staging_path(&path) { request_id(&path) } else { FileId::default() }
 }
 
 /// Writes the path of `name` in the staging directory.

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fmt, fs, io};
 
-use respare_output_client::open_files::{MAX_SMALL_FILE_BYTES, is_hidden_by_nfs};
+use respare_output_client::open_files::is_hidden_by_nfs;
 use respare_rank_ipc::{ReferencedFile, file_time};
 use rustix::fs::{FileType, OFlags, Stat, major, minor};
 use serde::{Deserialize, Serialize};
@@ -105,8 +105,6 @@ enum Origin {
         needs_working_copy: bool,
     },
     Input(FileVersion),
-    /// Like an input, but staging decides whether a restored reader gets a working copy.
-    LargeOutput(FileVersion),
     Unprotected,
     /// A device, or a file of `/proc` or `/sys`. The offset in a text is at its start or end.
     Generated {
@@ -201,10 +199,7 @@ impl NamedFile {
                     // Where files are published in the launch directory, this is how an input appears.
                     let origin =
                         match !needs_working_copy && first.get_type() == FileType::RegularFile {
-                            true if version.size_bytes > MAX_SMALL_FILE_BYTES => {
-                                Origin::LargeOutput(version)
-                            }
-                            true => Origin::Input(version),
+                            true => Origin::Input(FileVersion::new(&first.status)),
                             false => Origin::Output { needs_working_copy },
                         };
                     return Self::attach_script(path, origin, group).map(Some);
@@ -287,7 +282,7 @@ impl NamedFile {
 
     /// Returns `None` unless [`Self::open`] needs a certain version.
     pub fn describe_input(&self) -> Option<ReferencedFile> {
-        let (Origin::Input(version) | Origin::LargeOutput(version)) = self.origin else {
+        let Origin::Input(version) = self.origin else {
             return None;
         };
         Some(ReferencedFile {
@@ -306,11 +301,8 @@ impl NamedFile {
                 }
                 self.open_despite_mode(flags)
             }
-            Origin::Input(saved_version) | Origin::LargeOutput(saved_version) => {
-                let file = match self.origin {
-                    Origin::Input(_) => self.path.open_directly(flags)?,
-                    _ => self.path.open_staged(flags)?,
-                };
+            Origin::Input(saved_version) => {
+                let file = self.path.open_directly(flags)?;
                 let version = FileVersion::new(&rustix::fs::fstat(&file)?);
                 if version != saved_version {
                     return Err(io::Error::other(format!(

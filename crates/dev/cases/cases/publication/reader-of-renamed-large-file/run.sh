@@ -1,6 +1,5 @@
 #!/bin/bash
-# A reader of a large output gets no copy. If the job writes that file later, one rollback lets the reader follow.
-# The reader of a renamed input, whose inode the rename keeps, stops the job instead.
+# The rename of a large file keeps its inode. A reader that holds an output follows a later write, and one that holds an input stops the job.
 # shellcheck disable=SC1091,SC2154
 source "$(dirname "$0")/../../common/common.sh"
 mpicc.openmpi -O1 -I"$common_directory" "$case_directory/model.c" -o "$model"
