@@ -75,7 +75,10 @@ pub(crate) fn configure_libraries(context: &GenerationContext, rank: Rank, comma
     command.envs(REDUCTION_ORDER_VARIABLES.iter().copied());
     command.env_remove(INTEL_TUNING_VARIABLE);
     if context.is_oversubscribed {
-        command.env("RESPARE_OVERSUBSCRIBED", "1");
+        // The value is a lower bound of the ranks per CPU, since other nodes can share the host.
+        let cpu_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let ranks_per_cpu = context.get_local_ranks().len().div_ceil(cpu_count);
+        command.env("RESPARE_OVERSUBSCRIBED", ranks_per_cpu.to_string());
         set_default(command, "OMPI_MCA_mpi_yield_when_idle", "1");
         set_default(command, "MPIR_CVAR_ENABLE_HEAVY_YIELD", "1");
     }

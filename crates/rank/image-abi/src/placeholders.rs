@@ -27,6 +27,20 @@ pub fn duplicate_descriptor(source: impl AsFd, minimum: RawFd) -> io::Result<Own
     }
 }
 
+/// Makes room for the reserved numbers and those just above, as far as the limit allows. Once a process has
+/// a second thread, each doubling of its table waits for an RCU grace period.
+pub fn grow_descriptor_table() {
+    let Ok(source) = open_placeholder() else { return };
+    let minimums = [RESERVED_NUMBERS.end, RESERVED_NUMBERS.start];
+    let duplicate = minimums.into_iter().find_map(|it| duplicate_descriptor(&source, it).ok());
+    duplicate.into_iter().chain([source]).for_each(close_placeholder);
+}
+
+fn close_placeholder(placeholder: OwnedFd) {
+    // SAFETY: the descriptor has no other owner.
+    unsafe { invoke(libc::SYS_close, [placeholder.into_raw_fd() as usize]) };
+}
+
 /// Puts a placeholder at each free number of `range`, and returns them.
 pub fn fill_range(range: Range<RawFd>) -> io::Result<Vec<OwnedFd>> {
     let source = open_placeholder()?;
@@ -36,8 +50,7 @@ pub fn fill_range(range: Range<RawFd>) -> io::Result<Vec<OwnedFd>> {
         if is_in_range {
             placeholders.push(placeholder);
         } else {
-            // SAFETY: the descriptor has no other owner.
-            unsafe { invoke(libc::SYS_close, [placeholder.into_raw_fd() as usize]) };
+            close_placeholder(placeholder);
         }
         is_in_range
     };

@@ -32,6 +32,7 @@ use crate::memory::{
     capture_memory, find_held_path, is_scratch_file, list_lower_files, start_holder,
 };
 use crate::mpi::{MpiLibrary, apply_environment_changes};
+use crate::polling::SleepingYields;
 use crate::scratch_contents::{read_contents, take_contents};
 use crate::tree::{ProcessTree, SavedTree, SuspendedTree};
 
@@ -267,6 +268,7 @@ impl Imager {
             unreachable!("a resumed generation starts with the launch record");
         };
         self.launch = launch;
+        let _yields = SleepingYields::begin();
         self.launch.mpi.as_ref().inspect(|launch| apply_environment_changes(launch));
         update_host_variables(&self.launch.mpi_context.host_variables);
         // SAFETY: the caller's obligation is the same.

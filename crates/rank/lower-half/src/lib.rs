@@ -12,6 +12,7 @@ mod image;
 mod image_bytes;
 mod memory;
 mod mpi;
+mod polling;
 mod runtime;
 mod scratch_contents;
 mod thread_pointers;

@@ -13,6 +13,7 @@ use respare_rank_ipc::environment::{
 
 use crate::agent_link::AgentLink;
 use crate::collectives::Communicator;
+use crate::polling::{SleepingYields, run_with_long_sleeps};
 
 /// `MPI_COMM_WORLD` in the ABI that MPICH and its derivatives share.
 const MPICH_COMM_WORLD: usize = 0x4400_0000;
@@ -97,7 +98,8 @@ fn select_threaded_window_components() {
 impl MpiLibrary {
     /// An error completes "rank N ...".
     pub fn start(launch: &MpiLaunch, link: &AgentLink) -> Result<Self, String> {
-        let library = link.report_waiting(|| Self::initialize(launch))?;
+        let _yields = SleepingYields::begin();
+        let library = link.report_waiting(|| run_with_long_sleeps(|| Self::initialize(launch)))?;
         let is_multiple = library.thread_level == THREAD_MULTIPLE;
         link.get_control().wait_state.is_thread_multiple.store(is_multiple, Relaxed);
         Ok(library)

@@ -10,6 +10,7 @@ use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use respare_image_abi::context::resume_context;
+use respare_image_abi::placeholders::grow_descriptor_table;
 use respare_image_abi::{
     Handshake, Instruction, LowerHalf, OutputPathRequest, Restoration, ResumeFunction,
     SuspendedProcess, Task, thread_pointer,
@@ -77,6 +78,7 @@ pub unsafe fn start_runtime(handshake_address: usize) -> ! {
 }
 
 fn join_agent(handshake: &Handshake<'_>, catalog: FileCatalog, links: &[RawFd]) -> Runtime {
+    grow_descriptor_table();
     require_libc(thread_pointers::start_provider());
     // The audit changes some of them.
     let variables = list_variables();
