@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use respare_types::event::Outcome;
+use respare_types::event::{LinkSymptom, Outcome};
 use respare_types::ranks::{FreeMemory, MessageCount, RankFailure, SnapshotSummary};
 use respare_types::signal::JobSignal;
 use respare_types::transfer::TransferError;
@@ -92,6 +92,8 @@ pub enum MemberMessage {
         report: Box<Report>,
     },
     Update(Update),
+    /// The leader's periodic `Update` in an idle job. The member answers it with a report.
+    Heartbeat(Update),
     Ping,
     /// Like `Ping`, with padding that fills a packet of the largest size.
     LargePing(#[serde(with = "serde_bytes")] Vec<u8>),
@@ -167,7 +169,9 @@ pub struct Report {
     pub published: Option<Epoch>,
     /// Why the last attempt to publish the saved epoch has failed.
     pub publication_error: Option<String>,
-    pub unreachable: Vec<Incarnation>,
+    pub unreachable: Vec<(Incarnation, LinkSymptom)>,
+    /// Present once the running transfer has delivered payload to this node.
+    pub payload: Option<PayloadReport>,
     /// The network ports of the host that were up and are down, or that lose packets.
     pub lost_ports: Vec<String>,
     /// Whether this is a worker that has lost a working port, and the job has yet to advance without it.
@@ -195,6 +199,8 @@ pub struct Report {
     pub drain_requests: Vec<Incarnation>,
     pub cancelled_launch: Option<respare_types::LaunchId>,
     pub speed: Option<((u64, u32), Speed)>,
+    /// Whether every local rank has kept its rate of calls lately.
+    pub has_steady_ranks: bool,
     /// `NodeConfig::memory_budget_bytes`.
     pub memory_budget_bytes: u64,
     pub memory_shortage: Option<respare_types::ranks::MemoryShortage>,
@@ -207,6 +213,15 @@ pub struct Report {
     /// Why this node cannot do its work.
     pub fault: Option<String>,
     pub fatal: Option<Outcome>,
+}
+
+/// The payload of one transfer that has passed its checksums on a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PayloadReport {
+    pub transfer: TransferId,
+    pub verified_bytes: u64,
+    /// The shard indexes of the nodes from which the latest sample of it has come.
+    pub sender_indexes: Vec<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -249,6 +264,11 @@ pub struct Speed {
     /// The share of the time in which the host, or its idlest rank, was stopped.
     pub stopped_percent: u32,
     pub networks: Vec<NetworkSample>,
+}
+
+impl Speed {
+    /// The bytes of an exchange in each direction, one after the other.
+    pub const EXCHANGE_BYTES: u64 = 4 << 20;
 }
 
 /// The better results with two peers on a network that the ranks use.

@@ -282,7 +282,16 @@ impl Scenario {
         self.program.defect = None;
         self.profile = choose_value(random, &[Profile::FaultFree, Profile::WithinTolerance]);
         self.fault_kinds = FaultKind::iter().filter(|kind| kind.is_allowed(self.profile)).collect();
+        self.fault_kinds.retain(|&kind| kind != FaultKind::SlowNode);
         self.fault_count = random.u32(..4);
+        self.job.slow_node_timeout = Some(Duration::from_micros(100 * TIMEOUT));
+        // The probes of slower links all time out.
+        let can_probe = self.link_rates.as_ref().is_some_and(|links| links.get_min_rate() >= 10e6);
+        let Layout { parity_count, spare_count, .. } = self.job.layout;
+        if can_probe && parity_count > 0 && spare_count > 0 && random.u32(..3) == 0 {
+            (self.profile, self.fault_count) = (Profile::WithinTolerance, 1);
+            (self.fault_kinds, self.triggers) = (vec![FaultKind::SlowLink], Vec::new());
+        }
         (self.fault_deadline, self.mean_fault_interval) = (4 * link_time, link_time);
         self
     }
@@ -396,7 +405,7 @@ fn generate_layout(random: &mut Rng, seed: u64, focus: Focus) -> Layout {
     let worker_count = match random.u32(..1000) {
         _ if focus == Focus::LargeStart => random.u32(17..=80),
         _ if matches!(focus, Focus::NoSpares | Focus::Neighbors) => random.u32(3..=12),
-        _ if focus == Focus::LongTransfers => random.u32(2..=8),
+        _ if focus == Focus::LongTransfers => random.u32(4..=10),
         0 => random.u32(33..=128),
         1..=30 => random.u32(9..=32),
         _ => random.u32(1..=8),
@@ -413,6 +422,9 @@ fn generate_layout(random: &mut Rng, seed: u64, focus: Focus) -> Layout {
     if focus == Focus::Neighbors {
         layout.stripe_width = worker_count.div_ceil(random.u32(2..=3));
         layout.spare_count += 1;
+    }
+    if focus == Focus::LongTransfers {
+        layout.stripe_width = layout.stripe_width.max(4);
     }
     if focus == Focus::NoSpares {
         layout.stripe_width = layout.stripe_width.max(worker_count.div_ceil(random.u32(1..=3)));

@@ -22,15 +22,18 @@ mod loss_probe;
 mod memory_kills;
 mod mount_probe;
 mod outcome_notice;
+mod payload_sampler;
 mod port_usage;
 mod ports;
 mod priority;
 mod process;
+mod restore_check;
 mod scrub;
 pub mod signal_clock;
 pub mod signals;
 mod speed_probe;
 mod stderr_spool;
+mod timers;
 mod waiting;
 
 use std::io;

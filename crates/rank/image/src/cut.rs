@@ -183,6 +183,7 @@ pub fn report_waiting(is_waiting: bool) {
     // Another thread may wait for a message during the whole run.
     if crate::thread_storage::get_thread_storage().is_lower_main_thread.load(Relaxed) {
         control.set_waiting(is_waiting);
+        if is_waiting { control.cpu_lender.continue_wait() } else { control.cpu_lender.end_wait() }
     }
     if !is_waiting {
         control.record_progress();
@@ -245,6 +246,7 @@ fn save_and_resume(step: u64, held_since: MonotonicTime) -> bool {
     let saved_errno = errno::errno();
     let _work = enter_runtime_work();
     checkpoint_calls::read_stop_request();
+    get_control_block().lacks_api.store(!checkpoint_calls::is_library_loaded(), Relaxed);
     crate::tile_registers::verify_restore();
     let staging_obstacle = crate::staging::check_cut().map(|obstacle| (obstacle, false));
     let staging_obstacle =

@@ -13,6 +13,7 @@ mod image_bytes;
 mod memory;
 mod mpi;
 mod polling;
+mod progress_hook;
 mod runtime;
 mod scratch_contents;
 mod thread_pointers;

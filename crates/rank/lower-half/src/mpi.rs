@@ -102,6 +102,9 @@ impl MpiLibrary {
         let library = link.report_waiting(|| run_with_long_sleeps(|| Self::initialize(launch)))?;
         let is_multiple = library.thread_level == THREAD_MULTIPLE;
         link.get_control().wait_state.is_thread_multiple.store(is_multiple, Relaxed);
+        if !is_multiple {
+            crate::progress_hook::register_progress_hook();
+        }
         Ok(library)
     }
 

@@ -38,6 +38,8 @@ pub struct ControlBlock {
     has_stop_flag: AtomicBool,
     /// Images: whether the rank is taking a cut. Other ranks read it.
     pub is_in_cut: AtomicBool,
+    /// Images: whether the program had not loaded the C API at its latest cut.
+    pub lacks_api: AtomicBool,
     /// Images: grows whenever the rank completes a wait in MPI or enters a step.
     progress_count: AtomicU64,
     /// Images: the sends and collectives that the rank has begun.
@@ -55,10 +57,11 @@ pub struct ControlBlock {
     pub abort_state: crate::AbortState,
     pub lease: crate::Lease,
     pub late_cut: crate::LateCutState,
+    pub cpu_lender: crate::CpuLender,
 }
 
 // An agent with a shorter block of the same `LINK_VERSION` provides only one page. Only the image
-// runtime uses `late_cut`, and that is part of the agent.
+// runtime uses `late_cut` and the later fields, and it is part of the agent.
 const _: () = assert!(std::mem::offset_of!(ControlBlock, late_cut) <= 4096);
 
 impl ControlBlock {

@@ -181,6 +181,7 @@ impl Coordinator {
             return self.choose_cut(state, open);
         };
         let elapsed = self.measure_transfer_time(view, open, run_time);
+        let elapsed = self.detector.payload.limit_to_idle_time(None, elapsed, view.now);
         let deadline = get_transfer_deadline(state, shard_bytes);
         if let Some(acknowledgements) = self.collect_acknowledgements(state, epoch) {
             let deadline_count =
@@ -426,6 +427,7 @@ fn compute_statistics(
         max_node_state_bytes: get_maximum(snapshots.iter().map(|snapshot| snapshot.stored_bytes)),
         max_part_bytes: get_maximum(snapshots.iter().map(|snapshot| snapshot.max_part_bytes)),
         snapshot: snapshots[0].snapshot,
+        lacks_stop_flag: snapshots.iter().all(|snapshot| snapshot.lacks_stop_flag),
         max_node_sent_bytes: get_maximum(acknowledgements.clone().map(|ack| ack.sent_bytes)),
         stall,
         save_time,

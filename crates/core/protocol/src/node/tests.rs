@@ -4,6 +4,7 @@ mod admission;
 mod deposed_leader;
 mod group;
 mod heartbeats;
+mod idle_job;
 mod live_faults;
 mod network_outage;
 mod parity_transfer;
@@ -202,6 +203,20 @@ fn an_agent_on_a_different_host_is_refused() {
     let is_refusal = |message: &Message| matches!(message, Message::Refuse { reason } if reason.contains("vDSO"));
     assert!(list_messages(&actions, 1).any(is_refusal));
     assert_eq!(leader.get_state().unwrap().members.len(), 1);
+}
+
+#[test]
+fn a_start_that_lacks_agents_names_the_refused_ones_until_they_are_admitted() {
+    let mut leader = create_leader(1, Phase::Forming);
+    for index in [1, 2, 2, 3] {
+        let fingerprint = Fingerprint { program: 7, ..Fingerprint::default() };
+        deliver_message(&mut leader, index, create_join(index, fingerprint));
+    }
+    deliver_message(&mut leader, 3, create_join(3, Fingerprint::default()));
+    let mut ticks = (0..4000).map(|tick| leader.poll_actions(TIMEOUT / 20 * tick));
+    let termination = format!("{:?}", ticks.find_map(find_termination));
+    let expected = "; 2 refused on host, each because its program binary differs from the job's";
+    assert!(termination.contains(expected), "{termination}");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Compares a member with the job state, and reports its condition to the leader.
 
-use respare_types::event::Role;
+use respare_types::event::{LinkSymptom, Role};
 
 use super::Membership;
 use crate::coordinator::ReceivedReport;
@@ -42,11 +42,15 @@ impl<S: Clone> Membership<S> {
             }
         });
         let stall = self.participant.get_stall(state, now);
-        let mut unreachable = self.links.find_unreachable(state, own, stall, &mut self.prober, now);
-        unreachable.extend(self.participant.list_damaging_peers(state));
+        let silent = self.links.find_unreachable(state, own, stall, &mut self.prober, now);
+        let mut unreachable =
+            Vec::from_iter(silent.into_iter().map(|peer| (peer, LinkSymptom::UnansweredPings)));
+        let damaging = self.participant.list_damaging_peers(state);
+        unreachable.extend(damaging.into_iter().map(|peer| (peer, LinkSymptom::DamagedData)));
         if self.lease.is_starved(&context.config, context.clock.real_now) {
             let leader = self.leader.map(|leader| leader.peer.incarnation);
-            unreachable.extend(leader.filter(|&it| it != own && state.members.contains_key(&it)));
+            let leader = leader.filter(|&it| it != own && state.members.contains_key(&it));
+            unreachable.extend(leader.map(|leader| (leader, LinkSymptom::LateLeases)));
         }
         let get_drained = |request: &Request| match *request {
             Request::Drain(node) => Some(node),
@@ -89,6 +93,7 @@ impl<S: Clone> Membership<S> {
                 _ => None,
             }),
             speed: self.services.speed.clone(),
+            has_steady_ranks: context.has_steady_ranks,
             memory_budget_bytes: context.config.memory_budget_bytes,
             stop_signal: context.config.stop_signal,
             spare_timeout: context.config.spare_timeout,
@@ -104,10 +109,12 @@ impl<S: Clone> Membership<S> {
         let Some(leader) = self.leader else { return };
         let is_heartbeat =
             self.heartbeat_timer.take_due(now, state.config.get_heartbeat_interval());
+        self.is_idle &= !is_heartbeat;
+        let is_requested = std::mem::take(&mut self.is_report_requested);
         // A missing shard counts only if the report is as new as the slot.
         let is_outdated =
             self.sent_report.0 != state.index && !report.missing_shard_indexes.is_empty();
-        if !is_heartbeat && !is_outdated && report == self.sent_report.1 {
+        if !is_heartbeat && !is_requested && !is_outdated && report == self.sent_report.1 {
             return;
         }
         self.report_sequence += 1;
