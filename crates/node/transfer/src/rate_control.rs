@@ -29,10 +29,10 @@ const MIN_USED_FRACTION: f64 = 0.6;
 const STANDING_TIME: Duration = Duration::from_millis(100);
 /// The same for lowering a known link rate, which a stalled sender could otherwise do.
 const DECREASE_TIME: Duration = Duration::from_millis(400);
+/// The same for confirming it, which needs no measurement.
+const CONFIRMATION_TIME: Duration = Duration::from_millis(30);
 /// If a link carries this fraction of its share of the rate, its queue is the program's own.
 const MAX_CARRIED_FRACTION: f64 = 0.75;
-/// The same if it carries the known link rate. This ends a search before its queue is long.
-const MAX_CONFIRMING_FRACTION: f64 = 0.9;
 /// A measurement within this factor confirms the known link rate.
 const TOLERANCE_FACTOR: f64 = 1.3;
 /// Acknowledgements are a coarse measure, so they count only on a link that sends this much more
@@ -201,21 +201,35 @@ impl RateController {
 
     /// Returns the link rate, if a standing queue has shown a new one or has confirmed the known one.
     fn measure_link_rate(&self) -> Option<f64> {
-        let links = self.sources.iter().map(|(link, _)| link).chain([&self.monitor]);
-        let (rate, planned_bytes) = (links.filter_map(Link::measure_rate))
-            .max_by(|left, right| left.0.total_cmp(&right.0))
-            .filter(|_| self.has_standing_queue(STANDING_TIME))?;
-        let carried_fraction = rate / self.compute_share(planned_bytes);
-        let is_held_back = carried_fraction < MAX_CARRIED_FRACTION;
-        match self.estimate.link_rate {
-            None => is_held_back.then_some(rate),
-            Some(known) if rate > known * TOLERANCE_FACTOR => Some(rate),
-            Some(known) if rate > known / TOLERANCE_FACTOR => {
-                (carried_fraction < MAX_CONFIRMING_FRACTION).then_some(known)
-            }
-            Some(known) => (is_held_back && self.has_standing_queue(DECREASE_TIME))
-                .then_some(rate.max(MAX_DECREASE_FACTOR * known)),
+        let RateEstimate { rate, link_rate, .. } = self.estimate;
+        let is_near = |rate: f64, known: f64| rate.max(known) < TOLERANCE_FACTOR * rate.min(known);
+        if link_rate.is_some_and(|known| is_near(rate, known))
+            && self.has_standing_queue(CONFIRMATION_TIME)
+        {
+            return link_rate;
         }
+        let (rate, planned_bytes) =
+            self.measure_full_link().filter(|_| self.has_standing_queue(STANDING_TIME))?;
+        if rate >= MAX_CARRIED_FRACTION * self.compute_share(planned_bytes) {
+            return None;
+        }
+        match link_rate {
+            Some(known) if is_near(rate, known) => link_rate,
+            Some(known) if rate < known => (self.has_standing_queue(DECREASE_TIME))
+                .then_some(rate.max(MAX_DECREASE_FACTOR * known)),
+            _ => Some(rate),
+        }
+    }
+
+    /// Returns `Link::measure_rate` of a link that is probably full. The highest ones can be too high,
+    /// because a retransmission makes all later bytes arrive at once.
+    fn measure_full_link(&self) -> Option<(f64, u64)> {
+        let compare = |left: &(f64, u64), right: &(f64, u64)| left.0.total_cmp(&right.0);
+        let mut rates =
+            Vec::from_iter(self.sources.iter().filter_map(|(link, _)| link.measure_rate()));
+        rates.sort_by(compare);
+        let upper_quartile = rates.get(rates.len() * 3 / 4).copied();
+        upper_quartile.into_iter().chain(self.monitor.measure_rate()).max_by(compare)
     }
 
     fn record_link_rate(&mut self, link_rate: f64, now: Duration) {
