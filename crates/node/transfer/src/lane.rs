@@ -65,7 +65,8 @@ pub async fn run_lane(
 ) -> Result<()> {
     let position = session.roles.source.as_ref().map(|source| source.position);
     let (stream_count, max_bytes) = (streams.to_reducers.len(), session.lane_buffer_bytes);
-    let window = SendWindow::new(stream_count, position.unwrap_or(0), max_bytes);
+    let first_index = position.unwrap_or(0) + plan.get_turn_offset(index);
+    let window = SendWindow::new(stream_count, first_index, max_bytes);
     // Loopback drops packets only beyond the kernel's `tcp_mem`. If the socket buffers exclude that,
     // the window would only make the senders wait.
     if session.roles.is_on_one_address() && stream_count * session.stream_buffer_bytes <= max_bytes

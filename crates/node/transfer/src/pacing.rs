@@ -21,8 +21,8 @@ const MAX_TIME_FRACTION: f64 = 0.29;
 const MAX_TIME_FRACTION_AT_RATE: f64 = 0.9;
 /// For fewer bytes the period doubles, so that the slices of all nodes still coincide.
 const MIN_SLICE_BYTES: f64 = 16e3;
-/// A lane's thread sleeps for up to one period, and meanwhile notices no cancellation.
-const MAX_PERIOD_FACTOR: u32 = 16;
+/// The bytes of one period leave together, and delay the program's packets for a part of it.
+const MAX_PERIOD_FACTOR: u32 = 4;
 /// An encoding uses the ranks' waits for at most this many times as long as full slices would take.
 const MAX_WAIT_FACTOR: u32 = 10;
 /// It needs this many times as long as the slices at the current rate, since ranks wait only part of the time.

@@ -112,6 +112,12 @@ impl Plan {
         self.chunk_segments.min(BLOCK_SEGMENTS) * SEGMENT_BYTES
     }
 
+    /// Returns the turns by which `lane` rotates the order of its streams. Lanes in one order would act as
+    /// a single sender, and three such senders can fill a receiver's link at any rate above a third.
+    pub fn get_turn_offset(&self, lane: usize) -> usize {
+        lane * (self.chunks.len() - 1) / self.lane_count
+    }
+
     pub fn get_layout(&self, position: usize) -> &ShardLayout {
         &self.layouts[position]
     }

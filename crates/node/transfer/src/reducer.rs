@@ -66,6 +66,7 @@ pub async fn reduce_chunks(
     // The order of `send_inputs_in_turn`.
     inputs.rotate_left(source.position);
     inputs.reverse();
+    inputs.rotate_left(plan.get_turn_offset(index));
     for output in &mut outputs {
         if index == 0 && session.roles.get_worker_index(output.position).is_none() {
             output.write_bytes(&encode_checksums(&source.outlined_checksums)).await?;
@@ -86,7 +87,7 @@ pub async fn reduce_chunks(
     let mut accumulator = Accumulator { matrix: &session.roles.matrix, rows: allocate_rows()? };
     // All reducers complete a block at the same time, and their results would overrun a destination's
     // queue. So each sends them at another turn of its next block. One host has no such queue.
-    let result_turn = (source.position + index * inputs.len() / plan.get_lane_count())
+    let result_turn = (source.position + plan.get_turn_offset(index))
         .checked_rem(inputs.len())
         .filter(|_| !session.roles.is_on_one_address());
     let mut results = Results { rows: allocate_rows()?, block: &[], outputs };

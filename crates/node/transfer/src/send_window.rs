@@ -25,12 +25,12 @@ pub struct SendWindow {
 }
 
 impl SendWindow {
-    /// `position` is that of the local source, and `max_bytes` the lane's share of the host's socket
-    /// memory.
-    pub fn new(stream_count: usize, position: usize, max_bytes: usize) -> Self {
+    /// `first_index` is that of the stream with the first turn, modulo `stream_count`. `max_bytes` is the
+    /// lane's share of the host's socket memory.
+    pub fn new(stream_count: usize, first_index: usize, max_bytes: usize) -> Self {
         let turn_count = (max_bytes / (BLOCK_SEGMENTS * SEGMENT_BYTES)).clamp(1, TURN_COUNT);
         let permits = (0..stream_count).map(|_| Semaphore::new(0)).collect();
-        let window = Self { permits, next_index: position.into() };
+        let window = Self { permits, next_index: first_index.into() };
         (0..turn_count).for_each(|_| window.permit_next_turn());
         window
     }

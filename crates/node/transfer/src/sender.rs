@@ -24,7 +24,7 @@ pub async fn send_inputs(lane: &Lane<'_>, source: &LocalSource, mut stream: Stre
     lane.session.connections.finish_outgoing(stream).await
 }
 
-/// Sends one block to each reducer in turn, starting with the next position. The reducers read in
+/// Sends one block to each reducer in turn, starting at the lane's offset. The reducers read in
 /// the matching order, so each has one sender at a time, and its inputs do not wait long.
 ///
 /// The least pair of a round and a distance that is unfinished anywhere has both of its ends ready,
@@ -35,6 +35,7 @@ pub async fn send_inputs_in_turn(
     mut streams: Vec<Stream>,
 ) -> Result<()> {
     streams.rotate_left(source.position);
+    streams.rotate_left(lane.plan.get_turn_offset(lane.index));
     let mut blocks = Vec::new();
     for stream in &mut streams {
         send_checksums(lane, source, stream).await?;
