@@ -35,6 +35,7 @@ Its figures are those of its time; [Performance](../docs/performance.md) has the
 - [Where and when a background encoding runs](encoding-slices.md)
 - [Making bulk traffic yield to the program](pacing.md)
 - [Rebuilds beside a slow source](slow-sources.md)
+- [The start of many ranks on few CPUs](recovery-start.md)
 - [Incremental epochs](incremental-epochs.md)
 - [Packed snapshots and the measured budget](packed-images.md)
 - [Parity on the workers](parity-on-workers.md)

@@ -135,7 +135,7 @@ has received in that time is a link's rate, and no stall of a thread can fake it
 | The data streams' own round trips | Not built. A receiver that has unread data delays its acknowledgement for up to 40 ms. |
 | The program's step time | Not built. The first epoch has no undisturbed steps before it, and real programs have phases. |
 | Each node steers alone | Not built. Once the first nodes slow down, the others see no standing queue, and go on sending in bursts. |
-| Probes that are timed by the threads | Not built. A lane sleeps for up to 11 ms. With the kernel's timestamps, an empty path measures 15 to 90 us under a load of 120. |
+| Probes that are timed by the threads | Not built. A lane sleeps for milliseconds. With the kernel's timestamps, an empty path measures 15 to 90 us under a load of 120. |
 | The link's rate from acknowledged bytes, median of the delayed sources | 0.7 to 33 MB/s on links of 20 MB/s, and saves of up to 5 times the links' time. |
 | **From arrived bytes, maximum of the delayed links and the monitor's** | 19.6 to 21.0 MB/s, and 6.7 once. A decrease now needs a queue of 400 ms. |
 
@@ -144,6 +144,33 @@ a queue at the parity node delays all probes while the workers' links are nearly
 
 **Results in turn.** All reducers complete a block at the same time, so a parity node got 16 to 64 blocks at once, whatever the rate.
 Between hosts, each reducer now sends its results at another turn of its next block. I did not measure this by itself.
+
+### Results, and what the first version still lost
+
+`measure_stripe.py` with 16 workers of 96 MiB and links of 20 MB/s, on 8 CPUs, alternating with ab02e507 on a host that ran three other
+benchmarks. Each figure is one job's, over the links' time. Every finished job's digest was right.
+
+| Epoch | Cost, ab02e507 | Cost, 3e6727e7 | Save, ab02e507 | Save, 3e6727e7 |
+|---|---|---|---|---|
+| First | 1.08, 1.10, 0.92 | 0.20, 0.48, 0.44 | 1.7-2.0 | 2.1-2.4 |
+| Second | 0.95, 1.16, 1.03 | 0.30, 0.36, 0.29 | 1.7-1.8 | 2.2-2.4 |
+| Third | below 0 | 0.73, 0.24, 0.38 | 1.5-1.6 | 1.8-2.6 |
+
+ab02e507's third epoch is its probe at 0.8, and its steps between epochs were slow (61 to 110 ms against 53 to 56), so that figure is too low. But
+it showed that half the rate does not suffice by itself. With 32 workers and a queue of 10 ms, the cost was 0.5 to 1.0. The probes' round trips,
+which the host's load does not affect, showed three causes. These are one job each, with 64 MiB, in its second epoch.
+
+| Change | Delayed probes | Mean delay, ms |
+|---|---|---|
+| 3e6727e7 | 11% | 2.4 |
+| A queue of 30 ms at the known link rate ends a search, without a measurement | 8% | 2.0 |
+| The longest period is 2.8 ms in place of 11. The slowest probe of a typical 50 ms falls from 1.5 ms to 0.1. | 10% | 1.9 |
+| The same with blocks of one segment (not kept) | 8% | 1.0 |
+| Each lane has its own order of turns. Before, queues of 50 ms stood for the first 1.4 s, until the lanes had drifted apart. | 3% | 0.9 |
+
+What remains is the first search of a job, with queues for 0.75 s, and the last results, which queue only at the parity nodes. Once a queue had
+raised the link rate to 27.5 MB/s, because a retransmission makes bytes arrive at once. So a rate is now the upper quartile, and must be below the offered one.
+The cost's estimate is unchanged: it is the previous epoch's slowdown, and the first epoch has none.
 
 **Limits.** A link that becomes much slower between two epochs first gets the socket buffers' contents at the old rate. A queue of
 under 0.3 ms is not seen. The probes have the bulk priority, so a network that serves the program first still gets the slower save.

@@ -67,6 +67,7 @@ impl Default for TransferConfig {
 pub struct TransferEngine {
     commands: mpsc::UnboundedSender<Command>,
     connections: Arc<Connections>,
+    send_rate: SendRate,
     lent_cpus: Arc<LentCpus>,
     _threads: Vec<RuntimeThread>,
 }
@@ -86,6 +87,7 @@ impl TransferEngine {
         let connections = Connections::new(dialer, config.failure_timeout, runtimes[0].clone());
         let (commands, receiver) = mpsc::unbounded_channel();
         let lent_cpus = Arc::<LentCpus>::default();
+        let send_rate = SendRate::default();
         let resources = Resources {
             config,
             pool,
@@ -93,11 +95,11 @@ impl TransferEngine {
             connections: Arc::clone(&connections),
             cpu_selector: CpuSelector::default(),
             lent_cpus: Arc::clone(&lent_cpus),
-            send_rate: SendRate::default(),
+            send_rate: send_rate.clone(),
             runtimes,
         };
         threads[0].runtime.spawn(resources.execute_commands(receiver, on_end));
-        Ok(Self { commands, connections, lent_cpus, _threads: threads })
+        Ok(Self { commands, connections, send_rate, lent_cpus, _threads: threads })
     }
 
     /// Never blocks. A `Start` cancels the running transfer, and begins after that one has ended.
@@ -112,6 +114,11 @@ impl TransferEngine {
     /// Names the ranks whose waits `Pace::InWaits` uses. Without any, a running encoding continues in slices.
     pub fn set_lending_ranks(&self, ranks: Vec<Weak<SharedControlBlock>>) {
         self.lent_cpus.set_ranks(ranks);
+    }
+
+    /// Returns the bytes per second at which the next background encoding begins.
+    pub fn get_send_rate(&self) -> f64 {
+        self.send_rate.get_estimate().rate
     }
 
     /// Takes a connection for `Service::Transfer`.

@@ -4,11 +4,10 @@ use std::num::NonZeroU64;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use respare_types::transfer::{Pace, TransferRequest};
+use respare_types::transfer::Pace;
 
 use crate::plan::{LinkBytes, Plan};
 use crate::rate_control::RateEstimate;
-use crate::roles::Roles;
 
 /// A shorter period spends more on timers and context switches. A longer one sends bursts that
 /// queue before the link, and the kernel then transmits them between the slices.
@@ -67,19 +66,19 @@ pub struct SliceSchedule {
 impl Pacing {
     /// A configured `max_encoding_rate` replaces the request's pace. The nodes of one host pass no
     /// queue and own no CPUs, so they ignore that pace.
-    pub fn choose<S>(
-        request: &TransferRequest<S>,
+    pub fn choose(
+        pace: Pace,
+        is_encoding: bool,
+        is_on_one_address: bool,
         max_encoding_rate: Option<NonZeroU64>,
-        roles: &Roles,
         send_rate: &SendRate,
     ) -> Option<Self> {
-        let is_encoding = request.expected_digest.is_none();
-        let automatic = match request.pace {
+        let automatic = match pace {
             Pace::FullSpeed => None,
             Pace::Urgent => Some(Self::FullSlices),
             Pace::Background | Pace::InWaits(_) => Some(Self::Controlled(send_rate.clone())),
         };
-        let automatic = automatic.filter(|_| !roles.is_on_one_address());
+        let automatic = automatic.filter(|_| !is_on_one_address);
         max_encoding_rate.map(Self::Configured).or(automatic).filter(|_| is_encoding)
     }
 }
@@ -183,6 +182,17 @@ mod tests {
         };
         let schedule = lane.compute_schedule();
         (schedule.period.as_micros(), (schedule.quota_bytes.unwrap() / 1e3).round())
+    }
+
+    #[test]
+    fn one_host_and_rebuilds_ignore_the_pace() {
+        let choose = |pace, is_encoding, is_on_one_address| {
+            Pacing::choose(pace, is_encoding, is_on_one_address, None, &SendRate::default())
+        };
+        assert!(matches!(choose(Pace::Background, true, false), Some(Pacing::Controlled(_))));
+        assert!(matches!(choose(Pace::Urgent, true, false), Some(Pacing::FullSlices)));
+        assert!(choose(Pace::Background, true, true).is_none());
+        assert!(choose(Pace::Background, false, false).is_none());
     }
 
     #[test]

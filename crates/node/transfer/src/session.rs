@@ -74,7 +74,13 @@ pub async fn run_transfer(
     let roles = Roles::new(request, connections.get_local_peer())?;
     connections
         .retain_peers(&roles.participants.iter().map(|entry| entry.peer).collect::<Vec<_>>());
-    let pacing = Pacing::choose(request, max_encoding_rate, &roles, &resources.send_rate);
+    let pacing = Pacing::choose(
+        request.pace,
+        request.expected_digest.is_none(),
+        roles.is_on_one_address(),
+        max_encoding_rate,
+        &resources.send_rate,
+    );
     let config = &resources.config;
     let thread_count =
         pacing.as_ref().map_or(config.thread_count, |_| config.sliced_thread_count).max(1);

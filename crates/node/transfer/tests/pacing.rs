@@ -62,12 +62,45 @@ fn every_pace_gives_the_same_parity_and_keeps_its_connections() {
     }
 }
 
+#[test]
+fn only_a_background_encoding_between_hosts_gets_a_rate_from_its_monitor() {
+    let count_steered_nodes = |host_count, pace| {
+        let mut stripe = start_stripe(host_count, None);
+        let initial_rate = stripe.nodes[0].engine.get_send_rate();
+        let count = |stripe: &Stripe| {
+            stripe.nodes.iter().filter(|node| node.engine.get_send_rate() != initial_rate).count()
+        };
+        // On a busy host, the lanes may not use even the initial rate.
+        let max_attempt_count = if host_count > 1 && pace == Pace::Background { 20 } else { 1 };
+        for _ in 0..max_attempt_count {
+            encode_stripe(&mut stripe, [pace; 5]);
+            if count(&stripe) > 0 {
+                break;
+            }
+        }
+        count(&stripe)
+    };
+    assert!(count_steered_nodes(5, Pace::Background) > 1, "the monitor and its sources");
+    assert_eq!(count_steered_nodes(1, Pace::Background), 0);
+    assert_eq!(count_steered_nodes(5, Pace::Urgent), 0);
+}
+
+/// A monitor that takes the encoding for urgent never raises the initial rate. Load only adds time.
+#[test]
+fn background_lanes_keep_to_their_rate() {
+    let mut stripe = start_stripe(5, None);
+    let min_seconds = SHARD_BYTES[0] as f64 / stripe.nodes[0].engine.get_send_rate();
+    let (background, urgent) = (Pace::Background, Pace::Urgent);
+    let duration = encode_stripe(&mut stripe, [background, background, background, urgent, urgent]);
+    assert!(duration.as_secs_f64() > 0.9 * min_seconds, "{duration:?}, expected {min_seconds} s");
+    stripe.check_rebuild(&[0, 1]);
+}
+
 /// Nodes derive the pace from different indexes of the log.
 #[test]
 fn nodes_can_disagree_about_the_pace() {
     let mut stripe = start_stripe(5, None);
     let (background, urgent) = (Pace::Background, Pace::Urgent);
-    encode_stripe(&mut stripe, [background, urgent, background, background, urgent]);
     encode_stripe(&mut stripe, [urgent, urgent, background, urgent, background]);
     stripe.check_rebuild(&[0, 1]);
 }
