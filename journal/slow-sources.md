@@ -14,7 +14,7 @@ rotation through the parity rows still finds a wrong one.
 | Choose by the rates of the last save | Not built. A save runs at half of the slowest link, so it ranks no others, and a link can become slow at any time. The search costs under a second. |
 | Keep the segments that the first attempt has rebuilt | Not built. It would save that second's third, and needs a plan that spans attempts. |
 | Give a slow node less to reduce | Not built. It still sends its whole shard, so this helps only if its link is slow in one direction. |
-| A lag of 2 blocks for 200 ms, at under 0.6 of the rate | It dropped a healthy source during a retransmission timeout. The time is now 4% of a new attempt's, or the share that a restart loses. |
+| A lag of 2 blocks for 200 ms, at under 0.6 of the rate | It dropped a healthy source during a retransmission timeout. The time is now 4% of a new attempt's, or the share that a restart loses. That still dropped one with a queue of 10 ms, so a source that has been fast in this transfer gets 2 s. |
 
 `measure_stripe.py --slow-factor 3`, alternating with ab02e507: the rebuild took 1.57, 1.41 and 1.36 times the links' 5.1 s, against 3.64, 4.15 and 3.83.
 In one traced job the search took 0.87 s, which is 0.17 of that time.

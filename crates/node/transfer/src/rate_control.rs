@@ -38,6 +38,8 @@ const TOLERANCE_FACTOR: f64 = 1.3;
 /// Acknowledgements are a coarse measure, so they count only on a link that sends this much more
 /// than it receives.
 const MIN_SENDING_FACTOR: f64 = 1.5;
+/// Beyond this progress, lanes that have ended make a link look slower.
+const MAX_MEASURED_PROGRESS: f64 = 0.9;
 /// One measurement lowers the link rate at most by this factor.
 const MAX_DECREASE_FACTOR: f64 = 0.33;
 /// The encoding time between two searches. It doubles while they find the same link rate.
@@ -162,11 +164,14 @@ impl RateController {
         // The monitor's queue delays the probes of all sources.
         let delayed_count = self.sources.iter().filter(|(_, latest)| latest.is_delayed).count();
         self.monitor.extend_span((2 * delayed_count > self.sources.len()).then(measure_monitor));
-        if let Some(link_rate) = self.measure_link_rate() {
+        let planned_bytes = self.sources.iter().map(|(link, _)| link.planned_bytes.sent).sum();
+        let is_ending = written_bytes as f64 > MAX_MEASURED_PROGRESS * planned_bytes as f64;
+        let is_trusted =
+            |&rate: &f64| !is_ending || self.estimate.link_rate.is_none_or(|known| rate >= known);
+        if let Some(link_rate) = self.measure_link_rate().filter(is_trusted) {
             return self.record_link_rate(link_rate, now);
         }
 
-        let planned_bytes = self.sources.iter().map(|(link, _)| link.planned_bytes.sent).sum();
         let permitted_bytes = self.compute_share(planned_bytes) * elapsed.as_secs_f64();
         let is_used =
             written_bytes.saturating_sub(last_bytes) as f64 > MIN_USED_FRACTION * permitted_bytes;

@@ -2,14 +2,18 @@
 
 use memmap2::MmapMut;
 use respare_coding::{CodingMatrix, SEGMENT_BYTES, compute_checksum};
-use respare_types::transfer::TransferError;
+use respare_types::transfer::{BACKGROUND_LINK_FRACTION, TransferError};
 
 use crate::lane::Lane;
 use crate::plan::BLOCK_SEGMENTS;
 use crate::roles::LocalSource;
 use crate::selection::Method;
+use crate::slices::Traffic;
 use crate::stream::{Result, Stream};
 use crate::wire::{CHECKSUM_BYTES, decode_checksums, encode_checksums};
+
+/// The length of a turn of the last results, relative to an ordinary one. They then nearly fill a destination's link.
+const LAST_TURN_FRACTION: f64 = 1.2 * BACKGROUND_LINK_FRACTION;
 
 /// Returns room for the segments of one block and their checksums. A mapping is aligned for SIMD,
 /// and returns to the kernel at once, where the allocator would keep megabytes per thread.
@@ -138,6 +142,16 @@ pub async fn reduce_chunks(
         }
     }
     lane.window.permit_all_turns();
+    // No further block spreads the last results over time, so their turns consume the quota unused.
+    if let Some(slicer) =
+        lane.slicer.filter(|_| session.send_rate.get_estimate().link_rate.is_some())
+    {
+        let turn_bytes =
+            (LAST_TURN_FRACTION * (results.block.len() * SEGMENT_BYTES) as f64) as usize;
+        for _ in 0..result_turn.unwrap_or(0) {
+            slicer.wait_for_quota(Traffic::Inputs, turn_bytes).await;
+        }
+    }
     results.send_block(lane).await?;
 
     for input in inputs {

@@ -14,6 +14,8 @@ const MIN_SPAN_TIME: Duration = Duration::from_millis(100);
 const MIN_LAG_TIME: Duration = Duration::from_millis(200);
 /// And for this fraction of the time of a new attempt, which outlasts retransmissions.
 const MIN_OBSERVED_FRACTION: f64 = 0.04;
+/// And for this time if it has been fast in this transfer. Repeated packet losses stall a source for less.
+const MIN_SLOWDOWN_TIME: Duration = Duration::from_secs(2);
 /// Its rate must be below this fraction of what the median source has shown.
 const MAX_RATE_FRACTION: f64 = 0.5;
 /// A new attempt takes this factor of the time that the median source needs, plus `RESTART_TIME`.
@@ -25,8 +27,9 @@ struct Source {
     planned_bytes: u64,
     latest: Traffic,
     span_start: Traffic,
-    /// The highest rate in any span of this transfer, or in earlier transfers.
+    /// The highest rate in any span of this transfer.
     peak_rate: f64,
+    proven_rate: f64,
 }
 
 impl Source {
@@ -64,7 +67,7 @@ impl SlowSourceDetector {
     /// `proven_rate` is what the source's stripe has reached in its last save.
     pub fn record_traffic(&mut self, position: usize, traffic: Traffic, proven_rate: f64) {
         let source = &mut self.sources[position];
-        source.peak_rate = source.peak_rate.max(proven_rate);
+        source.proven_rate = proven_rate;
         if source.latest.delivered_bytes == 0 {
             source.span_start = traffic;
         } else if traffic.time >= source.span_start.time + MIN_SPAN_TIME {
@@ -89,7 +92,8 @@ impl SlowSourceDetector {
             return None;
         }
         let rate = compute_rate(first, last.latest);
-        let peer_rate = find_median(senders.clone().map(|(_, it)| it.peak_rate));
+        let peer_rate =
+            find_median(senders.clone().map(|(_, it)| it.peak_rate.max(it.proven_rate)));
         // The source that replaces it is a parity shard, which is as long as the longest.
         let max_bytes = senders.map(|(_, it)| it.planned_bytes).max()? as f64;
         let remaining_seconds = (1.0 - last.get_progress()) * last.planned_bytes as f64 / rate;
@@ -97,7 +101,9 @@ impl SlowSourceDetector {
         // A short pause looks like a slow link, so a later restart, which loses more, needs more time.
         let observed_seconds = (last.latest.time - first.time).as_secs_f64();
         let lost_seconds = last.get_progress().max(MIN_OBSERVED_FRACTION) * restart_seconds;
+        let was_fast = last.peak_rate >= MAX_RATE_FRACTION * peer_rate;
         (rate < MAX_RATE_FRACTION * peer_rate
+            && (!was_fast || observed_seconds >= MIN_SLOWDOWN_TIME.as_secs_f64())
             && restart_seconds < remaining_seconds
             && observed_seconds >= lost_seconds)
             .then_some(position)
@@ -157,6 +163,8 @@ mod tests {
         assert_eq!(run_rebuild(10e6, RATE, |_| RATE / 3.0), None, "a short rebuild");
         let slow_end = |seconds| if seconds < 30.0 { RATE } else { RATE / 3.0 };
         assert_eq!(run_rebuild(4e9, RATE, slow_end), None);
+        let losses = |seconds| if (0.3..1.5).contains(&seconds) { 0.0 } else { RATE };
+        assert_eq!(run_rebuild(700e6, RATE, losses), None);
         let pause = |seconds| if (20.0..25.0).contains(&seconds) { 0.0 } else { RATE };
         assert_eq!(run_rebuild(4e9, RATE, pause), None);
     }
