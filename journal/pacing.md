@@ -170,6 +170,7 @@ which the host's load does not affect, showed three causes. These are one job ea
 
 What remains is the first search of a job, with queues for 0.75 s, and the last results, which queue only at the parity nodes. Once a queue had
 raised the link rate to 27.5 MB/s, because a retransmission makes bytes arrive at once. So a rate is now the upper quartile, and must be below the offered one.
+Those results are now spread too, since workers can hold parity; I did not measure that by itself.
 The cost's estimate is unchanged: it is the previous epoch's slowdown, and the first epoch has none.
 
 **Limits.** A link that becomes much slower between two epochs first gets the socket buffers' contents at the old rate. A queue of

@@ -120,6 +120,8 @@ pub struct RateController {
     /// The time and the written bytes of all sources at the last step.
     last_step: (Duration, u64),
     last_change_time: Duration,
+    /// Whether a queue has already stood at the previous rate, so that it confirms nothing.
+    was_queued: bool,
 }
 
 impl RateController {
@@ -133,6 +135,7 @@ impl RateController {
             max_link_bytes: link_bytes.fold(1, u64::max) as f64,
             last_step: (Duration::ZERO, 0),
             last_change_time: Duration::ZERO,
+            was_queued: false,
         }
     }
 
@@ -176,16 +179,23 @@ impl RateController {
         let is_used =
             written_bytes.saturating_sub(last_bytes) as f64 > MIN_USED_FRACTION * permitted_bytes;
         // The program's own traffic can delay some probe at any time, so this pause is bounded.
+        let measuring_time = self.estimate.link_rate.map_or(STANDING_TIME, |_| DECREASE_TIME);
+        let is_queued = self.sources.iter().any(|(_, latest)| latest.is_delayed)
+            && now >= self.last_change_time + STANDING_TIME;
         let is_measuring = (self.monitor.delayed_span.is_some()
             || self.has_standing_queue(Duration::ZERO))
-            && now < self.last_change_time + 2 * STANDING_TIME;
+            && now < self.last_change_time + STANDING_TIME + measuring_time;
         let RateEstimate { rate, link_rate, remaining_hold_time, .. } = &mut self.estimate;
         if remaining_hold_time.is_zero() && is_used && !is_measuring {
             link_rate.take_if(|link_rate| *rate > OBSOLETE_FACTOR * *link_rate);
             *rate *= if link_rate.is_some() { SLOW_GROWTH_FACTOR } else { GROWTH_FACTOR };
             self.last_change_time = now;
+            self.was_queued = is_queued;
             self.end_spans();
         } else if self.has_standing_queue(DECREASE_TIME) {
+            // Only a search can tell the program's queue from a link that is just below the rate.
+            self.estimate.remaining_hold_time =
+                MIN_HOLD_TIME.min(self.estimate.remaining_hold_time);
             self.end_spans();
         }
     }
@@ -209,6 +219,7 @@ impl RateController {
         let RateEstimate { rate, link_rate, .. } = self.estimate;
         let is_near = |rate: f64, known: f64| rate.max(known) < TOLERANCE_FACTOR * rate.min(known);
         if link_rate.is_some_and(|known| is_near(rate, known))
+            && !self.was_queued
             && self.has_standing_queue(CONFIRMATION_TIME)
         {
             return link_rate;

@@ -18,6 +18,8 @@ const MIN_OBSERVED_FRACTION: f64 = 0.04;
 const MIN_SLOWDOWN_TIME: Duration = Duration::from_secs(2);
 /// Its rate must be below this fraction of what the median source has shown.
 const MAX_RATE_FRACTION: f64 = 0.5;
+/// A source that reaches this fraction again has only been stalled, although it stays the last.
+const RECOVERED_RATE_FRACTION: f64 = 0.8;
 /// A new attempt takes this factor of the time that the median source needs, plus `RESTART_TIME`.
 const RESTART_FACTOR: f64 = 1.2;
 const RESTART_TIME: Duration = Duration::from_millis(200);
@@ -27,6 +29,8 @@ struct Source {
     planned_bytes: u64,
     latest: Traffic,
     span_start: Traffic,
+    /// The rate of the last complete span.
+    recent_rate: f64,
     /// The highest rate in any span of this transfer.
     peak_rate: f64,
     proven_rate: f64,
@@ -72,7 +76,8 @@ impl SlowSourceDetector {
             source.span_start = traffic;
         } else if traffic.time >= source.span_start.time + MIN_SPAN_TIME {
             let span_start = std::mem::replace(&mut source.span_start, traffic);
-            source.peak_rate = source.peak_rate.max(compute_rate(span_start, traffic));
+            source.recent_rate = compute_rate(span_start, traffic);
+            source.peak_rate = source.peak_rate.max(source.recent_rate);
         }
         source.latest = traffic;
     }
@@ -84,7 +89,11 @@ impl SlowSourceDetector {
             .min_by(|left, right| left.1.get_progress().total_cmp(&right.1.get_progress()))?;
         let median_progress = find_median(senders.clone().map(|(_, it)| it.get_progress()));
         let lag_bytes = (median_progress - last.get_progress()) * last.planned_bytes as f64;
-        let is_lagging = lag_bytes >= self.min_lag_bytes as f64 && last.latest.delivered_bytes > 0;
+        let peer_rate =
+            find_median(senders.clone().map(|(_, it)| it.peak_rate.max(it.proven_rate)));
+        let is_lagging = last.recent_rate < RECOVERED_RATE_FRACTION * peer_rate
+            && lag_bytes >= self.min_lag_bytes as f64
+            && last.latest.delivered_bytes > 0;
         self.laggard.take_if(|(previous, _)| *previous != position || !is_lagging);
         let (_, first) =
             *is_lagging.then(|| self.laggard.get_or_insert((position, last.latest)))?;
@@ -92,8 +101,6 @@ impl SlowSourceDetector {
             return None;
         }
         let rate = compute_rate(first, last.latest);
-        let peer_rate =
-            find_median(senders.clone().map(|(_, it)| it.peak_rate.max(it.proven_rate)));
         // The source that replaces it is a parity shard, which is as long as the longest.
         let max_bytes = senders.map(|(_, it)| it.planned_bytes).max()? as f64;
         let remaining_seconds = (1.0 - last.get_progress()) * last.planned_bytes as f64 / rate;

@@ -203,6 +203,10 @@ fn plan_matches_measurements_on_separate_machines() {
     // That save filled its links. A background save now has the same rate on links that are twice as fast.
     let faster_links = one_stripe.replace("200MB/s", "400MB/s");
     assert!((read_figure(&faster_links, "save_seconds") - 3.2).abs() < 0.3);
+    // The median first epoch of journal/pacing.md, which took 2.19 times the links' 5.14 s.
+    let paced = "plan --json --ranks 16 --ranks-per-node 1 --stripe-width 16 --node-cpus 4 \
+                 --state-size 98MiB --link-rate 20MB/s";
+    assert!((read_json(paced, None)["save_seconds"].as_f64().unwrap() / 11.26 - 1.0).abs() < 0.1);
     let with_failures = "--ranks 1000 --link-rate 180MB/s --checkpoint-cost 3300ms \
                          --mean-time-between-failures 208s --run-length 1h";
     assert!((read_figure(with_failures, "goodput") - 0.72).abs() < 0.05);
