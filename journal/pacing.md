@@ -173,5 +173,6 @@ raised the link rate to 27.5 MB/s, because a retransmission makes bytes arrive a
 Those results are now spread too, since workers can hold parity; I did not measure that by itself.
 The cost's estimate is unchanged: it is the previous epoch's slowdown, and the first epoch has none.
 
-**Limits.** A link that becomes much slower between two epochs first gets the socket buffers' contents at the old rate. A queue of
+**Limits.** Starved lanes do not use their rate, so it grows slowly: with links of 2 GB/s on overloaded CPUs, one job's saves took 2.65, 0.82, 0.90 and 1.10 s,
+against 0.95, 1.51, 0.98 and 1.24 with ab02e507. A link that becomes much slower between two epochs first gets the socket buffers' contents at the old rate. A queue of
 under 0.3 ms is not seen. The probes have the bulk priority, so a network that serves the program first still gets the slower save.
