@@ -4,11 +4,10 @@ use std::num::NonZeroU64;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use respare_types::transfer::{Pace, TransferRequest};
+use respare_types::transfer::Pace;
 
 use crate::plan::{LinkBytes, Plan};
 use crate::rate_control::RateEstimate;
-use crate::roles::Roles;
 
 /// A shorter period spends more on timers and context switches. A longer one sends bursts that
 /// queue before the link, and the kernel then transmits them between the slices.
@@ -21,8 +20,8 @@ const MAX_TIME_FRACTION: f64 = 0.29;
 const MAX_TIME_FRACTION_AT_RATE: f64 = 0.9;
 /// For fewer bytes the period doubles, so that the slices of all nodes still coincide.
 const MIN_SLICE_BYTES: f64 = 16e3;
-/// A lane's thread sleeps for up to one period, and meanwhile notices no cancellation.
-const MAX_PERIOD_FACTOR: u32 = 16;
+/// The bytes of one period leave together, and delay the program's packets for a part of it.
+const MAX_PERIOD_FACTOR: u32 = 4;
 /// An encoding uses the ranks' waits for at most this many times as long as full slices would take.
 const MAX_WAIT_FACTOR: u32 = 10;
 /// It needs this many times as long as the slices at the current rate, since ranks wait only part of the time.
@@ -67,19 +66,19 @@ pub struct SliceSchedule {
 impl Pacing {
     /// A configured `max_encoding_rate` replaces the request's pace. The nodes of one host pass no
     /// queue and own no CPUs, so they ignore that pace.
-    pub fn choose<S>(
-        request: &TransferRequest<S>,
+    pub fn choose(
+        pace: Pace,
+        is_encoding: bool,
+        is_on_one_address: bool,
         max_encoding_rate: Option<NonZeroU64>,
-        roles: &Roles,
         send_rate: &SendRate,
     ) -> Option<Self> {
-        let is_encoding = request.expected_digest.is_none();
-        let automatic = match request.pace {
+        let automatic = match pace {
             Pace::FullSpeed => None,
             Pace::Urgent => Some(Self::FullSlices),
             Pace::Background | Pace::InWaits(_) => Some(Self::Controlled(send_rate.clone())),
         };
-        let automatic = automatic.filter(|_| !roles.is_on_one_address());
+        let automatic = automatic.filter(|_| !is_on_one_address);
         max_encoding_rate.map(Self::Configured).or(automatic).filter(|_| is_encoding)
     }
 }
@@ -183,6 +182,17 @@ mod tests {
         };
         let schedule = lane.compute_schedule();
         (schedule.period.as_micros(), (schedule.quota_bytes.unwrap() / 1e3).round())
+    }
+
+    #[test]
+    fn one_host_and_rebuilds_ignore_the_pace() {
+        let choose = |pace, is_encoding, is_on_one_address| {
+            Pacing::choose(pace, is_encoding, is_on_one_address, None, &SendRate::default())
+        };
+        assert!(matches!(choose(Pace::Background, true, false), Some(Pacing::Controlled(_))));
+        assert!(matches!(choose(Pace::Urgent, true, false), Some(Pacing::FullSlices)));
+        assert!(choose(Pace::Background, true, true).is_none());
+        assert!(choose(Pace::Background, false, false).is_none());
     }
 
     #[test]

@@ -29,15 +29,17 @@ const MIN_USED_FRACTION: f64 = 0.6;
 const STANDING_TIME: Duration = Duration::from_millis(100);
 /// The same for lowering a known link rate, which a stalled sender could otherwise do.
 const DECREASE_TIME: Duration = Duration::from_millis(400);
+/// The same for confirming it, which needs no measurement.
+const CONFIRMATION_TIME: Duration = Duration::from_millis(30);
 /// If a link carries this fraction of its share of the rate, its queue is the program's own.
 const MAX_CARRIED_FRACTION: f64 = 0.75;
-/// The same if it carries the known link rate. This ends a search before its queue is long.
-const MAX_CONFIRMING_FRACTION: f64 = 0.9;
 /// A measurement within this factor confirms the known link rate.
 const TOLERANCE_FACTOR: f64 = 1.3;
 /// Acknowledgements are a coarse measure, so they count only on a link that sends this much more
 /// than it receives.
 const MIN_SENDING_FACTOR: f64 = 1.5;
+/// Beyond this progress, lanes that have ended make a link look slower.
+const MAX_MEASURED_PROGRESS: f64 = 0.9;
 /// One measurement lowers the link rate at most by this factor.
 const MAX_DECREASE_FACTOR: f64 = 0.33;
 /// The encoding time between two searches. It doubles while they find the same link rate.
@@ -118,6 +120,8 @@ pub struct RateController {
     /// The time and the written bytes of all sources at the last step.
     last_step: (Duration, u64),
     last_change_time: Duration,
+    /// Whether a queue has already stood at the previous rate, so that it confirms nothing.
+    was_queued: bool,
 }
 
 impl RateController {
@@ -131,6 +135,7 @@ impl RateController {
             max_link_bytes: link_bytes.fold(1, u64::max) as f64,
             last_step: (Duration::ZERO, 0),
             last_change_time: Duration::ZERO,
+            was_queued: false,
         }
     }
 
@@ -162,25 +167,35 @@ impl RateController {
         // The monitor's queue delays the probes of all sources.
         let delayed_count = self.sources.iter().filter(|(_, latest)| latest.is_delayed).count();
         self.monitor.extend_span((2 * delayed_count > self.sources.len()).then(measure_monitor));
-        if let Some(link_rate) = self.measure_link_rate() {
+        let planned_bytes = self.sources.iter().map(|(link, _)| link.planned_bytes.sent).sum();
+        let is_ending = written_bytes as f64 > MAX_MEASURED_PROGRESS * planned_bytes as f64;
+        let is_trusted =
+            |&rate: &f64| !is_ending || self.estimate.link_rate.is_none_or(|known| rate >= known);
+        if let Some(link_rate) = self.measure_link_rate().filter(is_trusted) {
             return self.record_link_rate(link_rate, now);
         }
 
-        let planned_bytes = self.sources.iter().map(|(link, _)| link.planned_bytes.sent).sum();
         let permitted_bytes = self.compute_share(planned_bytes) * elapsed.as_secs_f64();
         let is_used =
             written_bytes.saturating_sub(last_bytes) as f64 > MIN_USED_FRACTION * permitted_bytes;
         // The program's own traffic can delay some probe at any time, so this pause is bounded.
+        let measuring_time = self.estimate.link_rate.map_or(STANDING_TIME, |_| DECREASE_TIME);
+        let is_queued = self.sources.iter().any(|(_, latest)| latest.is_delayed)
+            && now >= self.last_change_time + STANDING_TIME;
         let is_measuring = (self.monitor.delayed_span.is_some()
             || self.has_standing_queue(Duration::ZERO))
-            && now < self.last_change_time + 2 * STANDING_TIME;
+            && now < self.last_change_time + STANDING_TIME + measuring_time;
         let RateEstimate { rate, link_rate, remaining_hold_time, .. } = &mut self.estimate;
         if remaining_hold_time.is_zero() && is_used && !is_measuring {
             link_rate.take_if(|link_rate| *rate > OBSOLETE_FACTOR * *link_rate);
             *rate *= if link_rate.is_some() { SLOW_GROWTH_FACTOR } else { GROWTH_FACTOR };
             self.last_change_time = now;
+            self.was_queued = is_queued;
             self.end_spans();
         } else if self.has_standing_queue(DECREASE_TIME) {
+            // Only a search can tell the program's queue from a link that is just below the rate.
+            self.estimate.remaining_hold_time =
+                MIN_HOLD_TIME.min(self.estimate.remaining_hold_time);
             self.end_spans();
         }
     }
@@ -201,21 +216,36 @@ impl RateController {
 
     /// Returns the link rate, if a standing queue has shown a new one or has confirmed the known one.
     fn measure_link_rate(&self) -> Option<f64> {
-        let links = self.sources.iter().map(|(link, _)| link).chain([&self.monitor]);
-        let (rate, planned_bytes) = (links.filter_map(Link::measure_rate))
-            .max_by(|left, right| left.0.total_cmp(&right.0))
-            .filter(|_| self.has_standing_queue(STANDING_TIME))?;
-        let carried_fraction = rate / self.compute_share(planned_bytes);
-        let is_held_back = carried_fraction < MAX_CARRIED_FRACTION;
-        match self.estimate.link_rate {
-            None => is_held_back.then_some(rate),
-            Some(known) if rate > known * TOLERANCE_FACTOR => Some(rate),
-            Some(known) if rate > known / TOLERANCE_FACTOR => {
-                (carried_fraction < MAX_CONFIRMING_FRACTION).then_some(known)
-            }
-            Some(known) => (is_held_back && self.has_standing_queue(DECREASE_TIME))
-                .then_some(rate.max(MAX_DECREASE_FACTOR * known)),
+        let RateEstimate { rate, link_rate, .. } = self.estimate;
+        let is_near = |rate: f64, known: f64| rate.max(known) < TOLERANCE_FACTOR * rate.min(known);
+        if link_rate.is_some_and(|known| is_near(rate, known))
+            && !self.was_queued
+            && self.has_standing_queue(CONFIRMATION_TIME)
+        {
+            return link_rate;
         }
+        let (rate, planned_bytes) =
+            self.measure_full_link().filter(|_| self.has_standing_queue(STANDING_TIME))?;
+        if rate >= MAX_CARRIED_FRACTION * self.compute_share(planned_bytes) {
+            return None;
+        }
+        match link_rate {
+            Some(known) if is_near(rate, known) => link_rate,
+            Some(known) if rate < known => (self.has_standing_queue(DECREASE_TIME))
+                .then_some(rate.max(MAX_DECREASE_FACTOR * known)),
+            _ => Some(rate),
+        }
+    }
+
+    /// Returns `Link::measure_rate` of a link that is probably full. The highest ones can be too high,
+    /// because a retransmission makes all later bytes arrive at once.
+    fn measure_full_link(&self) -> Option<(f64, u64)> {
+        let compare = |left: &(f64, u64), right: &(f64, u64)| left.0.total_cmp(&right.0);
+        let mut rates =
+            Vec::from_iter(self.sources.iter().filter_map(|(link, _)| link.measure_rate()));
+        rates.sort_by(compare);
+        let upper_quartile = rates.get(rates.len() * 3 / 4).copied();
+        upper_quartile.into_iter().chain(self.monitor.measure_rate()).max_by(compare)
     }
 
     fn record_link_rate(&mut self, link_rate: f64, now: Duration) {

@@ -2,14 +2,18 @@
 
 use memmap2::MmapMut;
 use respare_coding::{CodingMatrix, SEGMENT_BYTES, compute_checksum};
-use respare_types::transfer::TransferError;
+use respare_types::transfer::{BACKGROUND_LINK_FRACTION, TransferError};
 
 use crate::lane::Lane;
 use crate::plan::BLOCK_SEGMENTS;
 use crate::roles::LocalSource;
 use crate::selection::Method;
+use crate::slices::Traffic;
 use crate::stream::{Result, Stream};
 use crate::wire::{CHECKSUM_BYTES, decode_checksums, encode_checksums};
+
+/// The length of a turn of the last results, relative to an ordinary one. They then nearly fill a destination's link.
+const LAST_TURN_FRACTION: f64 = 1.2 * BACKGROUND_LINK_FRACTION;
 
 /// Returns room for the segments of one block and their checksums. A mapping is aligned for SIMD,
 /// and returns to the kernel at once, where the allocator would keep megabytes per thread.
@@ -66,6 +70,7 @@ pub async fn reduce_chunks(
     // The order of `send_inputs_in_turn`.
     inputs.rotate_left(source.position);
     inputs.reverse();
+    inputs.rotate_left(plan.get_turn_offset(index));
     for output in &mut outputs {
         if index == 0 && session.roles.get_worker_index(output.position).is_none() {
             output.write_bytes(&encode_checksums(&source.outlined_checksums)).await?;
@@ -86,7 +91,7 @@ pub async fn reduce_chunks(
     let mut accumulator = Accumulator { matrix: &session.roles.matrix, rows: allocate_rows()? };
     // All reducers complete a block at the same time, and their results would overrun a destination's
     // queue. So each sends them at another turn of its next block. One host has no such queue.
-    let result_turn = (source.position + index * inputs.len() / plan.get_lane_count())
+    let result_turn = (source.position + plan.get_turn_offset(index))
         .checked_rem(inputs.len())
         .filter(|_| !session.roles.is_on_one_address());
     let mut results = Results { rows: allocate_rows()?, block: &[], outputs };
@@ -137,6 +142,16 @@ pub async fn reduce_chunks(
         }
     }
     lane.window.permit_all_turns();
+    // No further block spreads the last results over time, so their turns consume the quota unused.
+    if let Some(slicer) =
+        lane.slicer.filter(|_| session.send_rate.get_estimate().link_rate.is_some())
+    {
+        let turn_bytes =
+            (LAST_TURN_FRACTION * (results.block.len() * SEGMENT_BYTES) as f64) as usize;
+        for _ in 0..result_turn.unwrap_or(0) {
+            slicer.wait_for_quota(Traffic::Inputs, turn_bytes).await;
+        }
+    }
     results.send_block(lane).await?;
 
     for input in inputs {

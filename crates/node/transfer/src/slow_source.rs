@@ -14,8 +14,12 @@ const MIN_SPAN_TIME: Duration = Duration::from_millis(100);
 const MIN_LAG_TIME: Duration = Duration::from_millis(200);
 /// And for this fraction of the time of a new attempt, which outlasts retransmissions.
 const MIN_OBSERVED_FRACTION: f64 = 0.04;
+/// And for this time if it has been fast in this transfer. Repeated packet losses stall a source for less.
+const MIN_SLOWDOWN_TIME: Duration = Duration::from_secs(2);
 /// Its rate must be below this fraction of what the median source has shown.
 const MAX_RATE_FRACTION: f64 = 0.5;
+/// A source that reaches this fraction again has only been stalled, although it stays the last.
+const RECOVERED_RATE_FRACTION: f64 = 0.8;
 /// A new attempt takes this factor of the time that the median source needs, plus `RESTART_TIME`.
 const RESTART_FACTOR: f64 = 1.2;
 const RESTART_TIME: Duration = Duration::from_millis(200);
@@ -25,8 +29,11 @@ struct Source {
     planned_bytes: u64,
     latest: Traffic,
     span_start: Traffic,
-    /// The highest rate in any span of this transfer, or in earlier transfers.
+    /// The rate of the last complete span.
+    recent_rate: f64,
+    /// The highest rate in any span of this transfer.
     peak_rate: f64,
+    proven_rate: f64,
 }
 
 impl Source {
@@ -64,12 +71,13 @@ impl SlowSourceDetector {
     /// `proven_rate` is what the source's stripe has reached in its last save.
     pub fn record_traffic(&mut self, position: usize, traffic: Traffic, proven_rate: f64) {
         let source = &mut self.sources[position];
-        source.peak_rate = source.peak_rate.max(proven_rate);
+        source.proven_rate = proven_rate;
         if source.latest.delivered_bytes == 0 {
             source.span_start = traffic;
         } else if traffic.time >= source.span_start.time + MIN_SPAN_TIME {
             let span_start = std::mem::replace(&mut source.span_start, traffic);
-            source.peak_rate = source.peak_rate.max(compute_rate(span_start, traffic));
+            source.recent_rate = compute_rate(span_start, traffic);
+            source.peak_rate = source.peak_rate.max(source.recent_rate);
         }
         source.latest = traffic;
     }
@@ -81,7 +89,11 @@ impl SlowSourceDetector {
             .min_by(|left, right| left.1.get_progress().total_cmp(&right.1.get_progress()))?;
         let median_progress = find_median(senders.clone().map(|(_, it)| it.get_progress()));
         let lag_bytes = (median_progress - last.get_progress()) * last.planned_bytes as f64;
-        let is_lagging = lag_bytes >= self.min_lag_bytes as f64 && last.latest.delivered_bytes > 0;
+        let peer_rate =
+            find_median(senders.clone().map(|(_, it)| it.peak_rate.max(it.proven_rate)));
+        let is_lagging = last.recent_rate < RECOVERED_RATE_FRACTION * peer_rate
+            && lag_bytes >= self.min_lag_bytes as f64
+            && last.latest.delivered_bytes > 0;
         self.laggard.take_if(|(previous, _)| *previous != position || !is_lagging);
         let (_, first) =
             *is_lagging.then(|| self.laggard.get_or_insert((position, last.latest)))?;
@@ -89,7 +101,6 @@ impl SlowSourceDetector {
             return None;
         }
         let rate = compute_rate(first, last.latest);
-        let peer_rate = find_median(senders.clone().map(|(_, it)| it.peak_rate));
         // The source that replaces it is a parity shard, which is as long as the longest.
         let max_bytes = senders.map(|(_, it)| it.planned_bytes).max()? as f64;
         let remaining_seconds = (1.0 - last.get_progress()) * last.planned_bytes as f64 / rate;
@@ -97,7 +108,9 @@ impl SlowSourceDetector {
         // A short pause looks like a slow link, so a later restart, which loses more, needs more time.
         let observed_seconds = (last.latest.time - first.time).as_secs_f64();
         let lost_seconds = last.get_progress().max(MIN_OBSERVED_FRACTION) * restart_seconds;
+        let was_fast = last.peak_rate >= MAX_RATE_FRACTION * peer_rate;
         (rate < MAX_RATE_FRACTION * peer_rate
+            && (!was_fast || observed_seconds >= MIN_SLOWDOWN_TIME.as_secs_f64())
             && restart_seconds < remaining_seconds
             && observed_seconds >= lost_seconds)
             .then_some(position)
@@ -157,6 +170,8 @@ mod tests {
         assert_eq!(run_rebuild(10e6, RATE, |_| RATE / 3.0), None, "a short rebuild");
         let slow_end = |seconds| if seconds < 30.0 { RATE } else { RATE / 3.0 };
         assert_eq!(run_rebuild(4e9, RATE, slow_end), None);
+        let losses = |seconds| if (0.3..1.5).contains(&seconds) { 0.0 } else { RATE };
+        assert_eq!(run_rebuild(700e6, RATE, losses), None);
         let pause = |seconds| if (20.0..25.0).contains(&seconds) { 0.0 } else { RATE };
         assert_eq!(run_rebuild(4e9, RATE, pause), None);
     }

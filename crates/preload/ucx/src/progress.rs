@@ -1,16 +1,19 @@
 //! Makes a rank yield its CPU when UCX has nothing to do. MPICH 4.0 has no setting for that, and on
 //! an oversubscribed host each message would cost a time slice. It has no hook in its progress loop either,
-//! so the lower half of an image gets one here.
+//! so the lower half of an image gets one here. The start of a rank can turn the yields of any MPI into sleeps.
 
 use core::ffi::{c_int, c_uint, c_void};
 use core::sync::atomic::Ordering::Relaxed;
-use core::sync::atomic::{AtomicBool, AtomicUsize};
+use core::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
-use respare_interpose::{export, get_variable};
+use respare_interpose::{export, get_variable, interpose};
 
 use crate::UcxFunction;
 
 static MUST_YIELD: AtomicBool = AtomicBool::new(false);
+/// While the lower half's `polling.rs` sets it, a yield sleeps for this time. It is below a second.
+#[unsafe(export_name = "respare_yield_nanoseconds")]
+static YIELD_NANOSECONDS: AtomicU32 = AtomicU32::new(0);
 /// The address of an `extern "C" fn() -> c_int`, or 0.
 static IDLE_CALLBACK: AtomicUsize = AtomicUsize::new(0);
 static PROGRESS: UcxFunction = UcxFunction::new(c"ucp_worker_progress");
@@ -21,6 +24,18 @@ static CONSTRUCTOR: extern "C" fn() = read_environment;
 
 extern "C" fn read_environment() {
     MUST_YIELD.store(get_variable(c"RESPARE_OVERSUBSCRIBED").is_some(), Relaxed);
+}
+
+interpose! {
+    fn sched_yield() -> c_int = |next| match YIELD_NANOSECONDS.load(Relaxed) {
+        0 => next(),
+        nanoseconds => {
+            let time = libc::timespec { tv_sec: 0, tv_nsec: nanoseconds.into() };
+            // Unlike `nanosleep`, this is no cancellation point.
+            libc::syscall(libc::SYS_nanosleep, &raw const time, 0_usize);
+            0
+        }
+    };
 }
 
 /// Makes each idle poll of UCX call `callback`. Like `opal_progress_register`, it returns 0.

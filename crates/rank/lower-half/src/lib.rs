@@ -12,6 +12,7 @@ mod image;
 mod image_bytes;
 mod memory;
 mod mpi;
+mod polling;
 mod progress_hook;
 mod runtime;
 mod scratch_contents;
