@@ -6,6 +6,7 @@
 //! possible in any epoch.
 
 pub(crate) mod active;
+mod direct_copy;
 pub(crate) mod hints;
 mod padded_pairs;
 pub(crate) mod passive;

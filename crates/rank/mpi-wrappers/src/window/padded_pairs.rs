@@ -23,7 +23,7 @@ fn list_datatype_indexes(call: Call) -> impl Iterator<Item = usize> {
         .map(|(index, _)| index)
 }
 
-fn get_size_and_extent(datatype: RealHandle) -> (usize, usize) {
+pub(super) fn get_size_and_extent(datatype: RealHandle) -> (usize, usize) {
     let (mut size, mut extent) = (0_usize, 0_usize);
     require_real!(Type_size_x, datatype, &mut size);
     require_real!(Type_get_extent_x, datatype, &mut 0_i64, &mut extent);

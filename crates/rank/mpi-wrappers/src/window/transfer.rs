@@ -1,6 +1,6 @@
 //! Puts, gets and atomic operations, and their completion.
 
-use super::{Memory, Window, find_window, padded_pairs, passive};
+use super::{Memory, Window, direct_copy, find_window, padded_pairs, passive};
 use crate::abi::{Kind, Status, get_null_process};
 use crate::call::{Call, Parameter, RealCall};
 use crate::function::{Function, Outcome};
@@ -34,13 +34,15 @@ pub(crate) fn start(call: Call) -> Outcome {
     respare_image::record_operation();
     let mut real_call = RealCall::translate(&state, call);
     let window = find_window(&mut state, handle)?;
-    window.has_pending_operations = true;
+    let mut is_copied = false;
     if has_target && let Memory::Shared(memory) = &window.memory {
+        is_copied = direct_copy::copy_directly(memory, call, &real_call).is_some();
         let segment = memory.segments[target as usize];
         let offset = real_call.words[index + 1].wrapping_mul(segment.displacement_unit);
         real_call.words[index] = 0;
         real_call.words[index + 1] = offset.wrapping_add(memory.real_offset + segment.offset);
     }
+    window.has_pending_operations |= !is_copied;
     let result = call.find_argument(Parameter::NewHandle(Kind::Request));
     let start_operation = |real_call: &mut RealCall| match result {
         None => real_call.run(),
@@ -52,6 +54,7 @@ pub(crate) fn start(call: Call) -> Outcome {
         }
     };
     match window.memory {
+        Memory::Shared(_) if is_copied => {}
         Memory::Shared(_) => start_operation(&mut real_call)?,
         _ => padded_pairs::start_in_parts(&state, call, real_call, start_operation)?,
     }
