@@ -105,6 +105,10 @@ impl TransferEngine {
         self.commands.send(command).expect("the data plane runs until it is dropped");
     }
 
+    pub fn get_verified_bytes(&self) -> crate::VerifiedBytes {
+        self.connections.verified_bytes.clone()
+    }
+
     /// Names the ranks whose waits `Pace::InWaits` uses. Without any, a running encoding continues in slices.
     pub fn set_lending_ranks(&self, ranks: Vec<Weak<SharedControlBlock>>) {
         self.lent_cpus.set_ranks(ranks);
