@@ -43,3 +43,21 @@ every 16th epoch tries the other. A loss is the measured slowdown plus 1/55 of t
 | Any, with `MPI_THREAD_MULTIPLE` | None, since another thread could lend while it holds the library's lock |
 
 Ranks with regions, and programs that poll with `MPI_Test`, lend nothing. Their jobs try the waits, fall back to slices, and then choose those.
+
+## Results
+6 workers of 4 ranks with 128 MiB each, and 2 parity nodes, in network namespaces with 4 CPUs and 1.56 GB/s each, on an idle host. The build was changed to alternate the two kinds from epoch to epoch,
+and to ignore the interval's limit. A figure is the median of the milliseconds that 3 to 5 epochs of one job have lost. A stall took 85 to 95 ms, which is the limit, and a save in slices 0.7 s.
+
+| Program | Slices | Waits | Ratio | Save |
+|---|---|---|---|---|
+| Halo exchange, steps of 4 ms, 30% imbalance | 279, 283, 311 | 116, 86, 118 | 0.30 to 0.42 | 1.7 to 1.9 s |
+| The same, with packets processed on the receiver's CPUs | 351, 319, 286 | 187, 209, 132 | 0.46 to 0.66 | 2.0 to 2.5 s |
+| Steps of 200 ms, 30%, then 50 allreduces | 328, 291, 323 | 144, 111, 162 | 0.38 to 0.50 | 2.6 to 2.9 s |
+| MPICH 4.0 over UCX, an allreduce every 4 ms, 30% | 309, 343, 295 | 161, 169, 156 | 0.49 to 0.53 | 1.7 s |
+| An allreduce every millisecond, 15% | 349, 364, 341 | 374, 341, 350 | 0.94 to 1.07 | 1.8 s |
+| LAMMPS, balanced, 45 MiB per rank, stall 50 ms | 155 | 109 | 0.70 | 1.0 s |
+
+Two more jobs of LAMMPS exceeded the script's time limit, which was barely above their length, and gave no figure. The digests of each program's jobs were equal; none was compared with `mpiexec` here.
+Single epochs scatter by 100 ms, so the choice can be wrong where the two kinds are close. How often it is right in a long job was not measured, and neither was an ocean model.
+
+A review found two limits that assumed fast links and large buffers. A polled read now waits for at most a quarter of the socket's buffer, and a burst lasts for at most 3 ms. Neither change was timed.

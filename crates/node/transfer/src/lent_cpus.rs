@@ -21,6 +21,8 @@ use crate::stream::Result;
 const POISONED: &str = "no holder panics";
 /// A larger burst would queue before the link, and the kernel would transmit it while the ranks compute.
 const MAX_BURST_BYTES: f64 = 300e3;
+/// The same limit for a slow link.
+const MAX_BURST_SECONDS: f64 = 0.003;
 /// A lane gives up the waits if it has sent less than this fraction of the share of its timeout that has passed.
 const MIN_PROGRESS_FRACTION: f64 = 0.4;
 const MIN_CHECK_COUNT: u32 = 8;
@@ -54,8 +56,9 @@ impl TokenBucket {
     fn refill_credit(&mut self, bytes_per_second: f64, now: Instant) -> bool {
         let elapsed = now.saturating_duration_since(self.updated_at);
         self.updated_at += elapsed;
-        self.credit_bytes =
-            MAX_BURST_BYTES.min(self.credit_bytes + elapsed.as_secs_f64() * bytes_per_second);
+        self.credit_bytes = MAX_BURST_BYTES
+            .min(MAX_BURST_SECONDS * bytes_per_second)
+            .min(self.credit_bytes + elapsed.as_secs_f64() * bytes_per_second);
         self.credit_bytes > 0.0
     }
 }
@@ -225,5 +228,7 @@ mod tests {
         bucket.credit_bytes -= MAX_BURST_BYTES + 50e3;
         assert!(!bucket.refill_credit(1e9, now + Duration::from_micros(40)));
         assert!(bucket.refill_credit(1e9, now + Duration::from_micros(60)));
+        bucket.refill_credit(1e7, now + Duration::from_secs(60));
+        assert_eq!(bucket.credit_bytes.round(), 30e3);
     }
 }

@@ -28,8 +28,8 @@ pub type Result<T> = std::result::Result<T, TransferError>;
 pub const MAX_UNSENT_BYTES: u32 = 64 << 10;
 /// With its headers, a packet for segmentation offload has at most 64 KiB.
 const MAX_PACKET_BYTES: usize = 65_000;
-/// A polled stream reads this much at a time, which fits into a grant.
-const POLLED_READ_BYTES: usize = 128 << 10;
+/// A polled stream reads at most this much at a time, which fits into a grant.
+const MAX_POLLED_READ_BYTES: usize = 128 << 10;
 /// At every so many polls it also reads less, and so finds the end of the stream.
 const SHORT_READ_PERIOD: u32 = 64;
 
@@ -45,6 +45,8 @@ pub struct Stream {
     slicing: Option<Slicing>,
     /// Whether the socket belongs to an `UnpolledReactor`. It then carries no messages.
     is_polled: bool,
+    /// A polled stream waits until it can read this much, so its socket must have room for that.
+    polled_read_bytes: usize,
 }
 
 struct Slicing {
@@ -65,6 +67,7 @@ impl Stream {
             verified_bytes: Arc::default(),
             slicing: None,
             is_polled: false,
+            polled_read_bytes: 0,
         }
     }
 
@@ -74,7 +77,12 @@ impl Stream {
         self.socket = reactor
             .adopt_socket(self.socket)
             .map_err(|error| create_stream_error(remote, error))?;
-        self.is_polled = true;
+        let buffer_bytes = SockRef::from(&self.socket)
+            .recv_buffer_size()
+            .map_err(|error| self.create_error(error))?;
+        // The kernel's overhead takes up to half of the buffer.
+        (self.is_polled, self.polled_read_bytes) =
+            (true, MAX_POLLED_READ_BYTES.min(buffer_bytes / 4));
         Ok(self)
     }
 
@@ -177,7 +185,7 @@ impl Stream {
 
     async fn read_some_bytes(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
         if self.is_polled {
-            let length = bytes.len().min(POLLED_READ_BYTES);
+            let length = bytes.len().min(self.polled_read_bytes);
             return self.read_polled_bytes(&mut bytes[..length]).await;
         }
         if let Some(Slicing { slicer, .. }) = &self.slicing {
