@@ -53,6 +53,9 @@ and the loss is the extra time of the steps that they hit. Three alternating run
 The method omits steps of over three times the median, and with them the few that a round delays by several milliseconds. A round still takes 40 to 70 ms of each node's CPUs.
 The changes were not timed one by one. Without the omission of rounds, a loaded host counted 15 to 29 wake-ups per second.
 
+Beside ROMS under `respare run`, the agents of its four workers woke 2.9 to 3.7 times per second, and the leader 18 times. A thread in each rank woke every 2 s; it was not identified.
+ROMS's run time was not measured again, so `plan` keeps its 1.5%.
+
 ## Left
 - A leader keeps its 10 ticks per second, and handles every report. It is a parity node until that one fails; its successor can be a worker.
 - With `--step-timeout`, or a rank that makes no progress in MPI for half a second, the supervisor keeps its 4 ticks per second.
