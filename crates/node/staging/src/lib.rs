@@ -3,12 +3,13 @@
 //! | Stage | Modules |
 //! |---|---|
 //! | Ranks write | `server`, `client`, `workspace`, `location`, `outside`, `histories`, `identities`, `journal`, `write_tickets`, `path_calls`, `listings`, `segments`, `respare-staging-preload` |
-//! | Output that a restore would falsify is refused | `unstaged`, `readers`, `renamed_inputs`, `split_links`, `step_files` |
+//! | Output that a restore would falsify is refused | `unstaged`, `readers`, `large_readers`, `renamed_inputs`, `split_links`, `step_files` |
 //! | Locks and exclusive creations exclude others | `file_locks`, `other_jobs` |
 //! | Calls that bypass glibc are trapped | `filter/` of `respare-staging-preload`, `static_tools` |
 //! | A repeated initialization sees its first files | `initialization`, `code_files` |
 //! | A large write postpones the epoch | `write_monitor` |
-//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `hard_links`, `linked_writes`, `published_entries`, `origins` |
+//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `large_files`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `hard_links`, `linked_writes`, `published_entries`, `origins` |
+//! | All workers make a large copy | `spread_copies`, `restored_files` |
 //! | Images save temporary files | `temporary`, `undo_log`, `inode_history`, `cache_entries`, `append_log` |
 //! | `respare verify` restores unstaged files | `originals`, `write_reversal` |
 //! | A saved epoch is published | `background` |
@@ -34,6 +35,8 @@ mod imports;
 mod initialization;
 mod inode_history;
 mod journal;
+mod large_files;
+mod large_readers;
 mod launch_attributes;
 mod linked_inputs;
 mod linked_writes;
@@ -59,6 +62,7 @@ mod readers;
 mod remote_mappings;
 mod removed_links;
 mod renamed_inputs;
+mod restored_files;
 mod rounds;
 mod sealed_copies;
 mod sealer;
@@ -68,6 +72,7 @@ mod service;
 mod special_files;
 mod split_links;
 mod spool_directory;
+mod spread_copies;
 mod static_tools;
 mod step_files;
 mod sticky_directories;
