@@ -8,7 +8,7 @@ use respare_types::{Epoch, Generation};
 
 use crate::timers::Backoff;
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(crate) struct PortUsage {
     /// The ports of all samples.
     used_ports: BTreeSet<String>,

@@ -32,6 +32,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RDMA_DEVICES_DIRECTORY: &str = "/sys/class/infiniband";
 /// With four peers, two nodes that share a fault are still the minority.
 const PROBE_PEER_COUNT: usize = 4;
+/// The pause after a probe, in periods of `Timer::PortProbe`, for a worker whose ranks are stalled.
+const WORKER_PAUSE_PERIOD_COUNT: u32 = 8;
+/// The same for a node that may have to replace a worker.
+const SUCCESSOR_PAUSE_PERIOD_COUNT: u32 = 20;
 
 /// The ports that this process has seen up. A later incarnation misses them too.
 static KNOWN_PORTS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
@@ -124,6 +128,7 @@ pub(crate) async fn probe_ports(
 ) {
     let (mut peers, mut has_probed) = (Vec::new(), false);
     let (mut usage, mut last_stall) = (PortUsage::default(), None);
+    let mut pause_period_count = 0;
     loop {
         timers.wait_for_period(Timer::PortProbe).await;
         let (sender, plan) = oneshot::channel();
@@ -133,6 +138,11 @@ pub(crate) async fn probe_ports(
             let position = plan.as_ref().and_then(|plan| plan.computing_position);
             let used_ports = list_used_ports(dialer.get_local_peer().address.ip());
             usage.observe_ranks(position, Instant::now().into(), used_ports).await;
+        }
+        // The samples go on meanwhile: ranks that were slow to start can crash before the pause ends.
+        if pause_period_count > 0 {
+            pause_period_count -= 1;
+            continue;
         }
         let stall = plan.as_ref().and_then(|plan| plan.stall);
         let is_stall_repeated =
@@ -161,13 +171,14 @@ pub(crate) async fn probe_ports(
         if is_progressing {
             continue;
         }
+        tracing::debug!(?ports, ?usage, has_outage, is_stall_repeated, "has probed the ports");
         // MPI connects lazily, so a stall that lasts for two probes can be the first use of a port.
         if is_worker && !has_outage && !is_stall_repeated {
             ports.retain(|name| usage.may_use_port(name));
         }
         set_lossy_ports(ports);
-        let timer = if is_worker { Timer::WorkerPortProbe } else { Timer::SuccessorPortProbe };
-        timers.wait_for_period(timer).await;
+        pause_period_count =
+            if is_worker { WORKER_PAUSE_PERIOD_COUNT } else { SUCCESSOR_PAUSE_PERIOD_COUNT };
     }
 }
 

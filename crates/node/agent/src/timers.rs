@@ -25,10 +25,6 @@ const MIN_ALARM_DELAY: Duration = Duration::from_millis(1);
 pub(crate) enum Timer {
     /// Decides whether the ports need a probe for packet loss.
     PortProbe,
-    /// The pause after such a probe, on a worker whose ranks are stalled.
-    WorkerPortProbe,
-    /// The same on a node that may have to replace a worker.
-    SuccessorPortProbe,
     /// Lists the ports although nothing indicates a change.
     PortList,
     /// Decides whether the staging directory needs a probe, and checks that the last one has returned.
@@ -42,9 +38,7 @@ impl Timer {
         match self {
             Self::PortProbe => failure_timeout / 2,
             Self::MountProbe => failure_timeout,
-            Self::WorkerPortProbe => 4 * failure_timeout,
             Self::UnusedConnection => 8 * failure_timeout,
-            Self::SuccessorPortProbe => 10 * failure_timeout,
             Self::PortList => 15 * failure_timeout,
         }
     }
@@ -78,6 +72,7 @@ impl Timers {
 }
 
 /// Spaces out the samples of something that changes mostly at its start.
+#[derive(Debug)]
 pub(crate) struct Backoff {
     started_at: Instant,
     due_at: Instant,
