@@ -29,7 +29,7 @@ list_variables() {
     grep -azvE '^(_|LD_PRELOAD|LD_AUDIT|(RESPARE|OMPI_MCA|OMPI_COMM_WORLD|PMIX|MPIR_CVAR|MV2|MVP|I_MPI)_\w+)=' "$1" |
         grep -azvE '^(PMI_(FD|RANK|SIZE)|MPI_LOCAL(NRANKS|RANKID))=' |
         grep -azvE '^SLURM_(SRUN_COMM_\w+|STEP_LAUNCHER_PORT|STEP_NODELIST)=' | grep -azvE "^(${launcher_variables:-})=" |
-        grep -azvx TMPDIR=/tmp |
+        grep -azvx -e TMPDIR=/tmp -e MPICH_SHARED_MEM_COLL_OPT=0 |
         sed -zE 's/^(SLURM_STEP_?ID=|SLURM_TASK_PID=|SLURMD_NODENAME=n|SLURM_TOPOLOGY_ADDR=n)[0-9]+$/\1NUMBER/' |
         LC_ALL=C sort -z | tr '\0' '\n'
 }
