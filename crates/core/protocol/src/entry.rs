@@ -30,7 +30,7 @@ pub enum Entry {
         /// The token of the output directory, if all nodes see the same one.
         output_token: Option<u64>,
         /// `JobState::worker_environments`.
-        worker_environments: Vec<EnvironmentChanges>,
+        worker_environments: BTreeMap<u32, EnvironmentChanges>,
     },
     /// Fences nodes, assigns spares and raises the generation if a worker changed.
     Fence {

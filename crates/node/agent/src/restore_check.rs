@@ -36,9 +36,10 @@ impl RestoreCheck {
             return;
         }
         let job_directory = state.config.environment.working_directory.as_ref();
-        let directories = state.worker_environments.iter();
-        let directories =
-            directories.filter_map(|it| it.working_directory.as_ref().or(job_directory));
+        let directories = (0..state.config.layout.get_worker_count()).filter_map(|index| {
+            let changes = state.worker_environments.get(&index);
+            changes.and_then(|it| it.working_directory.as_ref()).or(job_directory)
+        });
         let (directories, inbox) = (directories.cloned().collect(), inbox.clone());
         respare_shard::run_in_background(move || {
             if let Some(fault) = find_missing_directory(&directories) {

@@ -115,9 +115,11 @@ impl Coordinator {
                 Some(worker) => self.get_report(worker)?.environment_changes.clone(),
                 None => Some(EnvironmentChanges::default()),
             });
+            let environments = (0..).zip(environments.collect::<Option<Vec<_>>>()?);
+            let environments = environments.filter(|(_, it)| *it != EnvironmentChanges::default());
             return Some(Entry::Start {
                 output_token: find_shared_token(state, &tokens),
-                worker_environments: environments.collect::<Option<_>>()?,
+                worker_environments: environments.collect(),
             });
         }
         (self.seed_timer.get_elapsed((), now) >= state.config.start_timeout).then(|| {

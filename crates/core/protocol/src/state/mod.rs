@@ -84,8 +84,8 @@ pub struct JobState {
     /// The token of the output directory, if all nodes share it.
     pub output_token: Option<u64>,
     /// By worker index, how the first worker has differed from `config.environment`. Its ranks get that
-    /// environment in every generation.
-    pub worker_environments: Arc<Vec<EnvironmentChanges>>,
+    /// environment in every generation. Equal ones are omitted, because every member gets this map.
+    pub worker_environments: Arc<BTreeMap<u32, EnvironmentChanges>>,
     pub generation: Generation,
     /// Present until every rank of `generation` computes.
     pub recovery: Option<Recovery>,

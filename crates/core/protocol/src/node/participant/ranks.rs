@@ -117,7 +117,9 @@ impl<S: Clone> Participant<S> {
                 self.lost_time = self.lost_time.max(state.get_unsaved_interval());
             }
             let mut environment = (*state.config.environment).clone();
-            environment.apply_changes(&state.worker_environments[worker_index as usize]);
+            if let Some(changes) = state.worker_environments.get(&worker_index) {
+                environment.apply_changes(changes);
+            }
             let mut environment_changes = context.config.job.environment.list_changes(&environment);
             // An earlier incarnation of this process can have set another worker's.
             environment_changes.umask = environment.umask;
