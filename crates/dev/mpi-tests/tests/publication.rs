@@ -117,11 +117,15 @@ fn check_endings(mpi: Mpi) -> Result<()> {
     for (first_cycle, (ending, status)) in (1..).step_by(2).zip(endings) {
         model.check_segment(&[], ending, status, first_cycle)?;
         model.check_final_files(first_cycle + 1)?;
+        let names = list_names(model.directory.path())?;
+        ensure!(first_cycle > 1 || names.iter().eq(["RESTART"]), "the job has left {names:?}");
     }
-    ensure!(
-        list_names(model.directory.path())?.iter().eq(["RESTART"]),
-        "the jobs have left other files"
-    );
+    let names = list_names(model.directory.path())?;
+    ensure!(names.iter().eq([".respare", "RESTART"]), "the jobs have left {names:?}");
+    // The crash is a failure, so that job keeps its event log.
+    let names = list_names(&model.get_path(".respare"))?;
+    let is_event_log = |name: &String| name.starts_with("events-") && name.ends_with(".jsonl");
+    ensure!(!names.is_empty() && names.iter().all(is_event_log), ".respare holds {names:?}");
     Ok(())
 }
 
