@@ -207,6 +207,13 @@ impl Server {
         if error.is_outage() && self.timeline.is_some() {
             return self.report_round_failure(Err(error));
         }
+        // The directory can also be moved or unmounted after the check that precedes a seal or a call.
+        if matches!(&error, OutputError::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
+            && self.timeline.is_some()
+            && matches!(self.check_mount(), Err(OutputError::Locked))
+        {
+            return;
+        }
         if !std::mem::replace(&mut self.has_failed, true) {
             let is_misconfigured = matches!(
                 error,
