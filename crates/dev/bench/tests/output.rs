@@ -44,17 +44,20 @@ fn privileged_output_benchmark_compares_the_files_of_each_library() {
     }
 }
 
-/// Each rank has its own file. In a shared one, a write below the end lets the journal read up to 4 MiB.
+/// In a shared file, a write below the end lets each worker's journal save up to 4 MiB, so that file is larger.
 #[test]
 fn privileged_large_restart_is_written_once_and_never_read() {
-    const RESTART_BYTES: u64 = 4 * (17 << 20);
-    let result = &run_benchmark(&format!(
-        "{LARGE_FILE_JOB} restart_files=1 restart_kb=17408 restart_first=2 steps=3 interval=never"
-    ))[0];
-    let count_bytes = |name| result["respare"][name].as_u64().unwrap();
-    let written_bytes = count_bytes("written_bytes");
-    assert!((RESTART_BYTES..RESTART_BYTES * 11 / 10).contains(&written_bytes), "{result}");
-    assert!(count_bytes("read_bytes") < RESTART_BYTES / 10, "{result}");
+    for (files_per_rank, rank_kibibytes) in [(1, 17 << 10), (0, 64 << 10)] {
+        let result = &run_benchmark(&format!(
+            "{LARGE_FILE_JOB} restart_files={files_per_rank} restart_kb={rank_kibibytes} restart_first=2 steps=3 \
+             interval=never"
+        ))[0];
+        let restart_bytes: u64 = (4 * rank_kibibytes) << 10;
+        let count_bytes = |name| result["respare"][name].as_u64().unwrap();
+        let written_bytes = count_bytes("written_bytes");
+        assert!((restart_bytes..restart_bytes * 11 / 10).contains(&written_bytes), "{result}");
+        assert!(count_bytes("read_bytes") < restart_bytes / 10, "{result}");
+    }
 }
 
 /// With the rename, the other workers no longer find the file under the name that they have written.

@@ -114,18 +114,20 @@ fn list_names(directory: &Path) -> Result<BTreeSet<String>> {
 fn check_endings(mpi: Mpi) -> Result<()> {
     let model = Model::create(mpi)?;
     let endings = [("success", 0), ("exit", 42), ("abort", 7), ("crash", 139), ("success", 0)];
+    let mut has_crashed = false;
     for (first_cycle, (ending, status)) in (1..).step_by(2).zip(endings) {
         model.check_segment(&[], ending, status, first_cycle)?;
         model.check_final_files(first_cycle + 1)?;
         let names = list_names(model.directory.path())?;
-        ensure!(first_cycle > 1 || names.iter().eq(["RESTART"]), "the job has left {names:?}");
+        has_crashed |= ending == "crash";
+        ensure!(has_crashed || names.iter().eq(["RESTART"]), "ending {ending} has left {names:?}");
     }
     let names = list_names(model.directory.path())?;
     ensure!(names.iter().eq([".respare", "RESTART"]), "the jobs have left {names:?}");
     // The crash is a failure, so that job keeps its event log.
     let names = list_names(&model.get_path(".respare"))?;
     let is_event_log = |name: &String| name.starts_with("events-") && name.ends_with(".jsonl");
-    ensure!(!names.is_empty() && names.iter().all(is_event_log), ".respare holds {names:?}");
+    ensure!(names.len() == 1 && names.iter().all(is_event_log), ".respare holds {names:?}");
     Ok(())
 }
 
