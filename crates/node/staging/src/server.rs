@@ -207,11 +207,7 @@ impl Server {
         if error.is_outage() && self.timeline.is_some() {
             return self.report_round_failure(Err(error));
         }
-        // The directory can also be moved or unmounted after the check that precedes a seal or a call.
-        if matches!(&error, OutputError::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
-            && self.timeline.is_some()
-            && matches!(self.check_mount(), Err(OutputError::Locked))
-        {
+        if self.report_lost_mount(&error) {
             return;
         }
         if !std::mem::replace(&mut self.has_failed, true) {
@@ -228,12 +224,23 @@ impl Server {
 
     fn report_round_failure(&mut self, result: Result<()>) {
         let Err(error) = result else { return };
+        if self.report_lost_mount(&error) {
+            return;
+        }
         let kind = match error.may_be_transient() {
             true if error.is_outage() => RankFailureKind::OutputFailed,
             true => RankFailureKind::Crashed,
             false => RankFailureKind::Errored,
         };
         self.fail_round(error.to_string(), kind);
+    }
+
+    /// Ends the generation and returns `true` if `error` is due to a directory that was moved or unmounted
+    /// after the last [`Self::check_mount`].
+    fn report_lost_mount(&mut self, error: &OutputError) -> bool {
+        matches!(error, OutputError::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
+            && self.timeline.is_some()
+            && matches!(self.check_mount(), Err(OutputError::Locked))
     }
 
     fn fail_round(&mut self, message: String, kind: RankFailureKind) {
