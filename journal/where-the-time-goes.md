@@ -31,6 +31,29 @@ No time went to a disk. The kernel's share includes the ranks' polling. A transf
 | A spare that cannot restore is found only after its rebuild | It lacked the working directory. That cost 26 s, and a second rebuild. |
 | "waiting for more agents" omits that 12 were refused, and why | Only their own stderr says so. |
 
+## Output and the checkpoint cost, at 8d7f0873
+
+ab02e507 and 8d7f0873 alternated three times on an idle host with 32 CPUs. Every run left the files of `mpiexec`. [The manual](../docs/performance.md#output) has the
+parameters. The limit of each wall time is `mpiexec`'s. Bytes are medians, per byte that the program writes. The stripe above has not run again.
+
+| Scenario | Wall time over the limit, before | After | Written | Read | Longest time between epochs, s |
+|---|---|---|---|---|---|
+| `none` | 0.99, 0.98, 1.05 | 1.00, 1.07, 1.04 | | | 3.6 to 3.7 |
+| `restart` | 1.62, 1.57, 1.61 | 1.07, 1.02, 1.00 | 1.18 to 1.02 | 1.00 to 0 | 27.0 to 15.1 |
+| `shared_restart` | 6.26, 6.25, 6.29 | 1.04, 1.09, 1.05 | 2.72 to 1.02 | 1.61 to 0 | 56.8 to 15.4 |
+| `history_kill` | 2.05, 2.05, 2.05 | 1.91, 1.91, 1.88 | 3.71 to 3.32 | 2.85 to 1.52 | 10.1 to 10.0 |
+| `logs_and_status` | 2.49, 2.53, 2.52 | 1.39, 1.38, 1.34 | 6.04 to 7.50 | 4.53 to 5.70 | 11.6 to 4.1 |
+| `means` | 1.70, 1.74, 1.81 | 1.26, 1.26, 1.26 | 2.60 to 2.27 | 1.18 to 0.04 | 5.3 to 4.8 |
+| `preallocated` | 2.22, 2.22, 2.21 | 1.39, 1.39, 1.37 | 2.22 to 1.65 | 0.80 to 0.04 | 6.9 to 5.2 |
+| `alternating` | 3.27, 3.05, 3.24 | 2.10, 2.08, 2.07 | 2.89 to 2.60 | 0.97 to 0.01 | 8.2 to 5.5 |
+| `server` | 1.52, 1.43, 1.44 | 1.20, 1.18, 1.21 | 1.00 to 1.03 | 0.57 to 0.04 | 5.1 to 4.5 |
+
+- A closed restart is at its limit. The worst ratios are those of files that stay open or are overwritten, whose bytes are still written two or three times.
+- The recovery of `history_kill` took 3.66, 3.70 and 3.72 s before, and 1.96, 2.05 and 1.90 s after. It still copies every open file.
+- `logs_and_status` moves a quarter more bytes than before. The cause was not traced.
+- The scale model's checkpoint cost was 605, 780 and 625 ms before, and 655, 665 and 662 ms after. The second run waited 18 s for its host, so the cost has probably
+  risen by 6%. The stall and the save time have not. The cause was not traced.
+
 ## One machine
 
 The remaining sections ran on **one machine**: a virtual one with 32 AMD EPYC
