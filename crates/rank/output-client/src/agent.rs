@@ -61,10 +61,15 @@ pub fn receive_reply(socket: &OwnedFd) -> io::Result<(Reply, Vec<OwnedFd>)> {
     let mut message = vec![0; MAX_MESSAGE_BYTES];
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
     let mut ancillary = RecvAncillaryBuffer::new(&mut space);
-    let received = retry_on_intr(|| {
+    let mut receive = || {
         let buffers = &mut [IoSliceMut::new(&mut message)];
         net::recvmsg(socket, buffers, &mut ancillary, RecvFlags::CMSG_CLOEXEC)
-    })?;
+    };
+    let mut received = retry_on_intr(&mut receive)?;
+    // Linux can report the agent's close before the reply that has preceded it.
+    if received.bytes == 0 {
+        received = retry_on_intr(&mut receive)?;
+    }
     let mut descriptors = Vec::new();
     for item in ancillary.drain() {
         if let RecvAncillaryMessage::ScmRights(rights) = item {

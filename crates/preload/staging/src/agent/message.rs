@@ -126,8 +126,15 @@ impl<const CAPACITY: usize> Packet<CAPACITY> {
         // SAFETY: `recv` initializes as many bytes as it returns.
         unsafe {
             self.0.fill_with(|bytes, capacity| {
-                repeat_interrupted(|| libc::recv(socket, bytes.cast(), capacity, 0)).unwrap_or(0)
-                    as usize
+                let receive = || {
+                    repeat_interrupted(|| libc::recv(socket, bytes.cast(), capacity, 0))
+                        .unwrap_or(0) as usize
+                };
+                // Linux can report the agent's close before the reply that has preceded it.
+                match receive() {
+                    0 => receive(),
+                    length => length,
+                }
             });
         }
         if self.0.is_empty() { Err(Errno(EIO)) } else { Ok(()) }
